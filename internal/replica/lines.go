@@ -93,7 +93,14 @@ func (l borrowerLine) WriteFrames(frames ...[]byte) error {
 }
 
 // A lenderLine limits how long a borrower can keep a view pinned without reading.
-type lenderLine struct{ *peer.Conn }
+type lenderLine struct {
+	*peer.Conn
+	packing *peer.BulkBudget
+}
+
+var _ watch.PackingLine = lenderLine{}
+
+func (l lenderLine) Packs(size int) bool { return l.packing.Allows(size) }
 
 func (l lenderLine) WriteFrames(frames ...[]byte) error {
 	return writeWithin(l.Conn, lineStuck, frames)
@@ -111,7 +118,7 @@ func (r *Replica) lendEvents(ctx context.Context, conn *peer.Conn) {
 	if conn.Remote.Cluster == 0 || conn.Remote.Cluster != r.store.Identity().Cluster {
 		return
 	}
-	for line := (lenderLine{conn}); conn.SetReadDeadline(time.Now().Add(lineStuck)) == nil; {
+	for line := (lenderLine{conn, peer.NewBulkBudget(conn)}); conn.SetReadDeadline(time.Now().Add(lineStuck)) == nil; {
 		request, err := conn.ReadFrame()
 		if err != nil {
 			return

@@ -35,6 +35,7 @@ type stretch struct {
 // A reading is one encoded excerpt, or the reason why there is none.
 type reading struct {
 	excerpt    []byte
+	size       int // before packing
 	from, next int64
 	err        error
 }
@@ -89,6 +90,9 @@ func (b *backlog) read(from, end int64, most int) (r reading) {
 	want := b.want
 	r.from, want.From = from, from
 	r.excerpt, r.next, r.err = appendExcerpt(peer.Borrow(excerptBytes), b.view, want, end, most)
+	if r.size = len(r.excerpt); want.packs != nil && r.size >= peer.LeastPacked && r.size <= largeExcerpt && want.packs(r.size) {
+		r.excerpt = pack(r.excerpt)
+	}
 	return r
 }
 
@@ -118,8 +122,8 @@ func (b *backlog) use(r reading, visit func([]byte) error) error {
 		return r.err
 	}
 	defer peer.Return(r.excerpt)
-	if revisions := r.next - r.from; revisions >= b.length/2 || len(r.excerpt) >= excerptBytes/2 { // else it is only the rest of a stretch
-		b.length = min(max(revisions*(excerptBytes-3*excerptSlack)/int64(len(r.excerpt)), 1), passEvents)
+	if revisions := r.next - r.from; revisions >= b.length/2 || r.size >= excerptBytes/2 { // else it is only the rest of a stretch
+		b.length = min(max(revisions*(excerptBytes-3*excerptSlack)/int64(r.size), 1), passEvents)
 	}
 	return visit(r.excerpt)
 }

@@ -33,6 +33,8 @@ type Want struct {
 	Within schema.SpanSet
 	// AuthRevision names the permissions that the hub's watchers were checked against.
 	AuthRevision uint64
+
+	packs func(size int) bool // the lender's own; nil for none
 }
 
 var (
@@ -112,6 +114,9 @@ func (h *Hub) Lend(line Line, encoded []byte) error {
 	head, err := encode(r)
 	if err != nil {
 		return err
+	}
+	if packing, ok := line.(PackingLine); ok && asked.Unpacks {
+		asked.Want.packs = packing.Packs
 	}
 	frames := [][]byte{head}
 	return eachExcerpt(view, asked.Want, func(excerpt []byte) error {

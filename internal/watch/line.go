@@ -24,6 +24,8 @@ var (
 type request struct {
 	Want   Want
 	Claims []claim
+	// Unpacks says that excerpts may come packed. The third release neither sets it nor heeds it.
+	Unpacks bool
 }
 
 // A source answers a request. It passes on the ruling, if its peer gives one,
@@ -32,6 +34,7 @@ type source func(asked request, rule func(ruling), take func(*excerpt) bool) err
 
 // streamed is the other end of [Hub.Lend]. After an error the line is out of step.
 func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) bool) error {
+	asked.Unpacks = true
 	frame, err := encode(asked)
 	if err != nil {
 		return err
@@ -49,6 +52,9 @@ func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) b
 	rule(r)
 	for want := asked.Want; ; {
 		if frame, err = line.ReadFrame(); err != nil {
+			return err
+		}
+		if frame, err = unpack(frame); err != nil {
 			return err
 		}
 		x, err := parseExcerpt(frame, want)

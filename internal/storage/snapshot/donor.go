@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -201,10 +202,10 @@ func (s *sender) send(ctx context.Context, l *loan, from int64) error {
 		return err
 	}
 	// The donor does not reassure between pieces, so that a disk that hangs is heard as silence.
-	packer := newPacker(s.conn)
+	packing := peer.NewBulkBudget(s.conn)
 	read := func(ctx context.Context, pass func(frame) error) error {
 		return l.image.Difference(ctx, from, s.asked.Held,
-			func(offset int64, piece []byte) error { return pass(frame{packer.kindFor(piece), offset, piece}) },
+			func(offset int64, piece []byte) error { return pass(frame{kindFor(piece, packing), offset, piece}) },
 			func(offset int64, outline []byte) error { return pass(frame{outlineFrame, offset, outline}) })
 	}
 	if err := (relay{source: read, convert: pack, sink: s.write, rank: cores.Upkeep}).run(ctx); err != nil {

@@ -2,40 +2,16 @@ package snapshot
 
 import (
 	"fmt"
-	"net"
-	"time"
 
 	"github.com/klauspost/compress/s2"
-	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-const (
-	// packRate bytes a second take about a quarter of a processor to compress.
-	packRate = 128 << 20
-	// localPackRate is for loopback, where sending a byte costs a tenth of compressing it. The port may be a slow tunnel's.
-	localPackRate = 64 << 20
-)
-
-// A packer picks the pieces to compress, within a share of the processors. So a slow
-// link gets all of them compressed, and a quick one is filled up with raw ones.
-type packer struct{ budget *rate.Limiter }
-
-func newPacker(conn net.Conn) packer {
-	perSecond := localPackRate
-	if !peer.OnLoopback(conn) {
-		perSecond = packRate * cores.Most()
-	}
-	// The burst is for what a socket takes at once.
-	return packer{rate.NewLimiter(rate.Limit(perSecond), perSecond/4)}
-}
-
 // kindFor returns the kind of frame that a piece should become.
-func (p packer) kindFor(piece []byte) kind {
-	if p.budget.AllowN(time.Now(), len(piece)) {
+func kindFor(piece []byte, budget *peer.BulkBudget) kind {
+	if budget.Allows(len(piece)) {
 		return packedFrame
 	}
 	return rawFrame
