@@ -41,3 +41,25 @@ Two more changes came from reading, and no seed is known to need either by itsel
 Seed 42139, one of 150 with all faults, failed a write in a rolling restart, in one run of eight. A voter whose wall clock had jumped had voted for an outage 20 s earlier.
 Such a vote lapses after 5 s, but any replica's restart began that time again. At its own turn the voter so doubted every token for 5 s.
 From cluster version 4, only a restart that itself shows an outage gives the votes more time (`TestOrdinaryRestartsKeepNoLoneVoteStanding`).
+
+## The scenes afterwards
+
+At 50,000 machines and `--size 0.2`, on six cores for the replicas and two for the load. Each figure is one run, or two where two are given. None had a wrong answer, a lost lease or a write unknown at a survivor.
+
+| Failure | Figure | `kubernetes` | `proxied` | `direct` |
+|---|---|---|---|---|
+| Leader killed in a swap | Writes are back | 49 ms | 271 and 149 ms | 156 and 201 ms |
+| Leader silent | The same | 330 ms | 329 ms | 320 ms |
+| Leader's disk hangs in a swap | The same | 31 ms | 181 ms | 83 ms |
+| Dark zone | The same | 370 ms | 380 ms | 366 ms |
+| Rolling restart, in which no request failed | Spread within 20% | Too few streams | 27 s | 32 s |
+| Power cut | First write | 853 ms | 636 ms | 977 ms |
+
+Four runs failed another gate:
+
+| Run | Gate | Cause |
+|---|---|---|
+| `direct`, leader killed in a swap | 1,357 events were never delivered | The generator. An agent that was reconnecting when its home died waited for it for good. Mended, and the second run passed |
+| `direct`, dark zone | Compaction cancelled 121 watches | The generator. In a traced run, all 154 such watches were on connections that it had just closed itself, and resumed from their last events. They now count as orphans. The longest read of three runs took 571, 424 and 630 ms, where the limit is 500, and that is open |
+| `proxied`, leader killed in a swap | Compaction cancelled 20,000 watches, a replica's whole share | Probably the scene: the swapping replica was frozen for 13.5 s before the log had passed it. The second run, and that with a hung disk, had `--history 20s` and passed |
+| `direct`, power cut | A read took 1.1 s | Not looked into here |

@@ -47,3 +47,24 @@ func TestAnAgentWhoseHomeDiesWhileItReconnectsResumesElsewhere(t *testing.T) {
 		t.Error("it waits for its home")
 	}
 }
+
+func TestAWatchThatTheFleetItselfCutsOffIsAnOrphan(t *testing.T) {
+	s, _, _ := oneLease(t)
+	a, w := s.agents[0], &watcher{heard: []sighting{}, listOnly: true}
+	s.do(func() {
+		a.watchers = []*watcher{w}
+		a.openWatches("")
+		a.link.leave()
+	})
+	s.await(func() int {
+		if a.watches != nil {
+			return 1
+		}
+		return 0
+	})
+	s.do(func() {
+		if !w.orphan {
+			t.Error("the store is held to its history")
+		}
+	})
+}

@@ -36,7 +36,7 @@ type watcher struct {
 	revision int64       // through which it has been told
 	on       *watchStream
 	created  bool // progress from before this says nothing of it
-	orphan   bool // its replica has failed, and it has heard no event since
+	orphan   bool // its replica has failed or a borrowed connection was closed, and it has heard no event since
 }
 
 // resume takes the agent's watchers, one by one, from wherever they are to watching. A new
@@ -110,7 +110,7 @@ func (a *agent) openWatches(endedOn string) bool {
 			if a.watches, s.obstacle = nil, err; a.lostAt.IsZero() {
 				a.lostAt = time.Now()
 			}
-			if a.resumed = 0; s.failure.struck(l.endpoint) {
+			if a.resumed = 0; s.failure.struck(l.endpoint) || l.leaving {
 				for _, w := range a.watchers {
 					w.orphan = true
 				}
