@@ -43,6 +43,7 @@ func (f *Follower) fromHere(ctx context.Context, found *feed) *feed {
 		return found
 	}
 	_ = found.conn.Close()
+	f.Routes.Set(found.answer.Beat.routeThrough(found.address)) // requests need not wait for the feed
 	s := f.newSearch()
 	s.request.Desperate = true
 	again, err := s.ask(ctx, found.address.URL)

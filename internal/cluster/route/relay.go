@@ -60,8 +60,12 @@ func (t *Table) Peers() (peers []peer.Address) {
 	for _, relay := range t.relays() {
 		peers = append(peers, relay.Address)
 	}
-	way, _ := t.Get()
-	return slices.DeleteFunc(append(peers, way.Upstream, way.Voter), func(a peer.Address) bool { return a.URL == "" })
+	if way, _ := t.Get(); way.UpstreamRun != 0 { // a read replica hears its upstream, and only hopes that its standby runs
+		peers = slices.Insert(peers, 0, way.Upstream, way.Voter)
+	} else {
+		peers = append(peers, way.Upstream, way.Voter)
+	}
+	return slices.DeleteFunc(peers, func(a peer.Address) bool { return a.URL == "" })
 }
 
 // through makes a call to a relay, which is no longer preferred if it fails.
