@@ -80,6 +80,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults |
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again |
 | [small-read-replicas](small-read-replicas.md) | Why 200 one-core read replicas collapsed: fan-out by cores, timed beats and a second thread |
+| [partial-replicas](partial-replicas.md) | Read replicas that hold only some prefixes: effects in place of commands, and what a whole one on one core can follow |
 | [huge-pages](huge-pages.md) | Merging resident memory into huge pages, and why not a lazier collector |
 | [late-writes-after-a-failure](late-writes-after-a-failure.md) | What earlier faults left behind, so that a silent leader cost over a second |
 | [replies-from-history](replies-from-history.md) | Any replica can give a lost reply, from a recipe and its history |
