@@ -76,23 +76,36 @@ func (p *Path) RunJobs(ctx context.Context) {
 }
 
 func (p *Path) runJob(ctx context.Context, id uint64) {
-	work := int64(state.StepWork)
+	// The first round is as much work as any one entry may be.
+	first, steps, work := time.Now(), mostStepsInRound, int64(state.StepWork)
 	if p.opts.SmallJobs > 0 {
-		work = 1
+		steps, work = 1, 1
 	}
 	for ; ctx.Err() == nil && p.Job() == id; work = min(2*work, state.StepWork) {
-		began, pause := time.Now(), stepPause
-		if p.step(ctx, work) {
-			// Without a rest, a replica that is a little slower than the leader falls ever further behind.
-			pause = min(time.Since(began)/2, stepTime)
+		began := time.Now()
+		if !p.step(ctx, steps, work) {
+			wait.Sleep(ctx, stepPause)
+			continue
 		}
-		wait.Sleep(ctx, pause)
+		took := time.Since(began)
+		if work == state.StepWork {
+			steps = stepsAfter(steps, took)
+		}
+		if time.Since(first) > shortJob && p.Job() == id {
+			// Without a rest, a replica that is a little slower than the leader falls ever further behind.
+			wait.Sleep(ctx, min(took/2, stepTime))
+		}
 	}
 }
 
+// stepsAfter returns how many steps fit into stepTime, going by a round of so many that took that long.
+func stepsAfter(steps int, took time.Duration) int {
+	return min(max(int(time.Duration(steps)*stepTime/max(took, 1)), 1), mostStepsInRound)
+}
+
 // step commits one round of steps. That fails if the lead is moving, or the file has failed and stops the replica.
-func (p *Path) step(ctx context.Context, work int64) (ok bool) {
-	count := min(1+int(p.opts.CommitTime()/stepTime), mostStepsInRound)
+func (p *Path) step(ctx context.Context, least int, work int64) (ok bool) {
+	count := min(max(1+int(p.opts.CommitTime()/stepTime), least), mostStepsInRound)
 	steps, err := p.opts.File.Steps(ctx, count, work)
 	return err == nil && len(steps) > 0 && p.Propose(ctx, steps...) == nil
 }

@@ -37,8 +37,10 @@ const (
 	flushPoll = 2 * time.Millisecond
 	// quotaPoll is how often writes that wait for the quota do.
 	quotaPoll = 5 * time.Millisecond
-	// stepTime is about how long a step keeps the applier.
+	// stepTime is about how long a round of steps should keep the applier. On a slow machine, one step does.
 	stepTime = 10 * time.Millisecond
+	// shortJob is how long a job goes on before it rests between rounds.
+	shortJob = 50 * time.Millisecond
 	// stepPause follows a round of steps that failed.
 	stepPause = 20 * time.Millisecond
 )
