@@ -30,6 +30,9 @@ const passingDepth = 2
 // lengthen the queue. The spacing so grows as the square root of the round trip.
 const overlap = 3
 
+// fullDepth is how many batches may be in flight before a full one has to wait too.
+const fullDepth = 2 * overlap
+
 // widest is the most times its usual length that a spacing grows to.
 const widest = 10
 
@@ -44,6 +47,11 @@ type Spacing struct {
 	// Behind, if set, returns their least spacing while as many as may be are in flight. So
 	// round trips pace them, which follow the disks and the processors, and no timer does.
 	Behind func() time.Duration
+	// Full, if set, is the size at which a batch gains too little from more company. It then
+	// leaves without a wait, unless fullDepth batches are in flight.
+	Full int
+	// Overlapping lets Relaxed batches leave at their own spacing while a few are in flight.
+	Overlapping bool
 }
 
 // Info describes a batch.
@@ -95,7 +103,14 @@ func (b *Batcher[T]) Add(pace Pace, items ...T) {
 	case pace == Prompt && b.next.Pace == Relaxed:
 		b.next.Pace = Prompt
 		b.startIfDue(time.Now())
+	case b.full() && !b.leaving:
+		b.startIfDue(time.Now())
 	}
+}
+
+// full reports whether the next batch may leave for its size.
+func (b *Batcher[T]) full() bool {
+	return b.spacing.Full > 0 && len(b.items) >= b.spacing.Full && b.inFlight < fullDepth
 }
 
 // Gather calls add, during which Relaxed items start no batch. Otherwise the
@@ -133,7 +148,7 @@ func (b *Batcher[T]) startIfDue(now time.Time) {
 	if len(b.items) == 0 || b.leaving {
 		return
 	}
-	if due := b.nextStart(); due.After(now) {
+	if due := b.nextStart(); due.After(now) && !b.full() {
 		if !due.Equal(b.armedFor) {
 			b.armedFor = due
 			b.timer.Reset(due.Sub(now))
@@ -163,6 +178,9 @@ func (b *Batcher[T]) nextStart() time.Time {
 	depth := passingDepth
 	if b.spacing.Last == nil || b.spacing.Last() {
 		depth = 1
+	}
+	if b.spacing.Overlapping && b.next.Pace == Relaxed {
+		depth = overlap
 	}
 	var spacing time.Duration
 	if b.inFlight >= depth || b.lastSize >= crowd && b.next.Pace == Prompt {

@@ -165,3 +165,40 @@ func TestTripsPaceRelaxedBatchesUnlessTheyTakeTooLong(t *testing.T) {
 		})
 	}
 }
+
+func TestOverlappingBatchesKeepTheirOwnSpacing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &recorder{trip: time.Hour}
+		b, began := New(Spacing{Prompt: time.Minute, Relaxed: time.Second, Overlapping: true}, r.run), time.Now()
+		for i := range 10 {
+			b.Add(Relaxed, i)
+			time.Sleep(time.Second)
+		}
+		b.Wait()
+		want := []time.Time{began, began.Add(time.Second), began.Add(2 * time.Second), began.Add(2*time.Second + time.Minute)}
+		if !slices.Equal(r.starts, want) {
+			t.Errorf("batches left at %v, want %v", r.starts, want)
+		}
+	})
+}
+
+func TestFullBatchesLeaveAtOnceUntilManyAreInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const full = 10
+		r := &recorder{trip: time.Hour}
+		b, began := New(Spacing{Prompt: time.Second, Full: full}, r.run), time.Now()
+		for i := range 20 * full {
+			b.Add(Prompt, i)
+			synctest.Wait()
+		}
+		b.Wait()
+		if len(r.batches) != fullDepth+1 || !r.starts[fullDepth].After(began) {
+			t.Fatalf("got %v at %v, want %d batches at once and one later", r.batches, r.starts, fullDepth)
+		}
+		for i := 1; i < fullDepth; i++ { // the first item left alone
+			if len(r.batches[i]) != full || !r.starts[i].Equal(began) {
+				t.Errorf("batch %d had %d items and waited %v", i, len(r.batches[i]), r.starts[i].Sub(began))
+			}
+		}
+	})
+}

@@ -10,6 +10,12 @@ const maxIdle = 1024
 // A Task is an interface so that starting one need not allocate a closure.
 type Task interface{ Run() }
 
+// A Func is a Task that is a closure.
+type Func func()
+
+// Run implements Task.
+func (f Func) Run() { f() }
+
 // A Pool is a set of goroutines. It never makes a task wait.
 type Pool struct {
 	mu     sync.Mutex

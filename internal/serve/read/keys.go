@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // keysInShare is how many of a round's reads share a goroutine, and a call to a
@@ -69,7 +70,7 @@ func (r *Reader) runLocal(reads []KeyRead, info batch.Info) {
 		r.promote(reads, info)
 		return
 	}
-	inShares(reads, func(share []KeyRead) {
+	r.inShares(reads, func(share []KeyRead) {
 		keys := keyReads{reader: r, reads: share, serializable: true}
 		keys.lookUp(r.life, info.Opened.Add(answerLimit))
 		if len(keys.reads) > 0 {
@@ -92,11 +93,15 @@ func (r *Reader) promote(reads []KeyRead, info batch.Info) {
 }
 
 // inShares calls answer for each share of the reads, side by side, and returns when all calls have.
-func inShares(reads []KeyRead, answer func([]KeyRead)) {
+func (r *Reader) inShares(reads []KeyRead, answer func([]KeyRead)) {
 	var others sync.WaitGroup
 	for ; len(reads) > keysInShare; reads = reads[keysInShare:] {
 		share := reads[:keysInShare]
-		others.Go(func() { answer(share) })
+		others.Add(1)
+		r.sharers.Start(workers.Func(func() {
+			defer others.Done()
+			answer(share)
+		}))
 	}
 	answer(reads)
 	others.Wait()

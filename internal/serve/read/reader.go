@@ -32,6 +32,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // ErrBehind refuses a call that this replica cannot prove right. Clients retry it.
@@ -113,7 +114,9 @@ type Reader struct {
 
 	rounds *batch.Batcher[waiter]
 	// local gathers serializable reads of one key, which need no round.
-	local   *batch.Batcher[KeyRead]
+	local *batch.Batcher[KeyRead]
+	// sharers answer the shares of large rounds.
+	sharers *workers.Pool
 	querier state.Querier
 	memory  *memory.Pool
 	pins    backend.Pins
@@ -142,6 +145,7 @@ func New(life context.Context, o Options) *Reader {
 		life: life, file: file{store: o.Store, held: o.Held, verdict: o.Verdict},
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
+		sharers:    workers.NewPool(),
 		listers:    make(crowd, crowdWidth),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
@@ -150,7 +154,7 @@ func New(life context.Context, o Options) *Reader {
 	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
 	// Reads that the front end has gathered have waited already, and each of its passes should start a round.
 	relaxed := func() time.Duration { return o.Thrift*roundSpacing - cores.Linger()/2 }
-	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed}, r.runRound)
+	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed, Full: int(o.Thrift) * keysInShare, Overlapping: true}, r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r
 }
@@ -164,6 +168,7 @@ func (r *Reader) Gather(burst func()) {
 func (r *Reader) Drain() {
 	r.local.Wait() // first, since its reads may go on to a round
 	r.rounds.Wait()
+	r.sharers.Close()
 	r.rides.Close()
 	r.pins.Close()
 }

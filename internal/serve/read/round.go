@@ -130,7 +130,7 @@ func (r *Reader) answerWaiters(round Round, waiters []waiter) {
 	if r.carry(round, riders); len(keys) == 0 {
 		return
 	}
-	inShares(keys, func(share []KeyRead) { r.finish(r.life, round, &keyReads{reader: r, reads: share}) })
+	r.inShares(keys, func(share []KeyRead) { r.finish(r.life, round, &keyReads{reader: r, reads: share}) })
 	if round.Err == nil {
 		r.load.NoteDelay(time.Since(indexed) - (patience - applyLimit))
 	}
