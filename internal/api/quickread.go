@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
@@ -22,7 +24,7 @@ type keyRead struct {
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 	k := &keyRead{server: s, call: call}
 	request := &k.request
-	if proto.Unmarshal(encoded, request) != nil || s.limits.Validate(request) != nil || isHealthCheck(request) ||
+	if state.DecodeRange(bytes.Clone(encoded), request) != nil || s.limits.Validate(request) != nil || isHealthCheck(request) ||
 		len(request.RangeEnd) > 0 && !state.InKeyOrder(request) {
 		return false
 	}
@@ -38,7 +40,11 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) { return k.credential, &k.request }
 
 func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
-	k.call.Hold(signed[*pb.RangeResponse](k.server, reply, err))
+	if reply, err = signed[*pb.RangeResponse](k.server, reply, err); err != nil {
+		k.call.Hold(nil, err)
+	} else {
+		k.call.HoldEncoded((*state.RangeReply)(reply))
+	}
 }
 
 func (k *keyRead) Divert(d *read.Diversion) { k.diverted = d }

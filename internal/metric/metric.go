@@ -7,10 +7,13 @@ import (
 )
 
 // A Factory registers what it makes, and panics if a name is taken.
-type Factory struct{ auto promauto.Factory }
+type Factory struct {
+	auto     promauto.Factory
+	registry prometheus.Registerer
+}
 
 // In returns a Factory for this registry.
-func In(registry prometheus.Registerer) Factory { return Factory{promauto.With(registry)} }
+func In(registry prometheus.Registerer) Factory { return Factory{promauto.With(registry), registry} }
 
 // Counter declares a count that only grows.
 func (f Factory) Counter(name, help string) prometheus.Counter {

@@ -57,13 +57,15 @@ type conn struct {
 	streak     uint8 // see eagerStreak
 
 	// Streams.
-	streams map[uint32]*Stream
+	streams streamTable
 	lastID  uint32 // the highest that the client has used
 	// lastReset is the highest stream that this end has reset. Frames for it, or for
 	// an older one that is over, may have crossed a reset, and so are ignored.
 	lastReset uint32
 	handlers  int // calls not yet done, reset or not
 	unary     int // those of them that will send one reply soon
+
+	tally tally // published by the next flush, if one is due
 
 	// Output.
 	out          *buffer   // frames for the next write; nil between writes
@@ -93,7 +95,6 @@ func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 		awaited:    unix.EPOLLIN | unix.EPOLLOUT,
 		phaseStart: now, lastRead: now,
 		preface: http2.ClientPreface,
-		streams: map[uint32]*Stream{},
 		window:  defaultWindow, streamWindow: defaultWindow,
 		flushDue: true,
 		headers:  headerTable{limit: defaultTableSize},
@@ -122,6 +123,9 @@ var ourSettings = func() (payload []byte) {
 func (c *conn) unlock() {
 	if c.out != nil && !c.inTurn && !c.flushDue {
 		c.flushNowOrSoon()
+	}
+	if !c.inTurn && !c.flushDue {
+		c.tally.publish()
 	}
 	c.settle()
 	c.mu.Unlock()
@@ -153,7 +157,7 @@ func (c *conn) stalled() bool { return c.wasCharged && c.inTransit() && c.moved 
 func (c *conn) inTransit() bool { return c.charged > c.headerBytes }
 
 func (c *conn) holdsOversize() bool {
-	for _, s := range c.streams {
+	for s := range c.streams.all {
 		if s.unsentClaim.Oversize() {
 			return true
 		}
@@ -212,7 +216,7 @@ func (c *conn) fail(code http2.ErrCode) {
 // finishIfDone hangs up once a closing or drained connection has sent
 // everything. Closing outright could reset it and discard those last bytes.
 func (c *conn) finishIfDone() {
-	done := c.phase == closing || c.phase == draining && len(c.streams) == 0
+	done := c.phase == closing || c.phase == draining && c.streams.count == 0
 	if done && c.out == nil && len(c.sock.unsent) == 0 {
 		c.enter(halfShut)
 		c.sock.fd.closeWrite()
@@ -243,7 +247,7 @@ func (c *conn) close() {
 }
 
 func (c *conn) dropStreams() {
-	for _, s := range c.streams {
+	for s := range c.streams.all {
 		s.drop()
 	}
 	c.waiting = nil

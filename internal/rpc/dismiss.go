@@ -34,7 +34,7 @@ func (c *conn) dismiss(leave func(*Stream)) {
 	var lasting []*Stream
 	c.mu.Lock()
 	c.warnOfShutdown()
-	for _, s := range c.streams {
+	for s := range c.streams.all {
 		if s.streaming() {
 			lasting = append(lasting, s)
 		}
@@ -47,7 +47,7 @@ func (c *conn) dismiss(leave func(*Stream)) {
 
 // Calls counts the calls and streams in progress on HTTP/2 connections.
 func (s *Server) Calls() (count int) {
-	s.eachConn(func(c *conn) { count += len(c.streams) })
+	s.eachConn(func(c *conn) { count += c.streams.count })
 	return count
 }
 

@@ -153,7 +153,7 @@ func (s *Stream) startUnary(request []byte) {
 	if !s.admit(len(request)) {
 		return
 	}
-	s.countReceived(request)
+	c.tally.countReceived(s.method, request)
 	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
 	if m.offers(request, c.parser.wait) {
 		c.parser.offered++

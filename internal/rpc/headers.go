@@ -68,7 +68,7 @@ func (c *conn) onHeaderBlock(block headerBlock) error {
 	if p.fieldBytes > maxHeaderSize {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	switch s := c.streams[block.stream]; {
+	switch s := c.streams.get(block.stream); {
 	case s != nil:
 		s.onTrailers(p.fields, block.endStream)
 	case block.stream <= c.lastReset:

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/serve/admit"
 )
 
@@ -46,6 +48,19 @@ func (p *parser) init() {
 	p.framer = http2.NewFramer(nil, &p.frame)
 	p.framer.SetReuseFrames()
 	p.framer.AllowIllegalReads = true // frame order is per connection: onFrame checks it
+}
+
+// prefetch asks the processor for what a turn reaches through the connection's pointers.
+// Only turns change those, so the poller needs no lock.
+func (c *conn) prefetch() {
+	for i := 0; i < len(c.headers.ring); i += 2 { // to a line of the cache
+		memory.Prefetch(&c.headers.ring[i])
+	}
+	memory.Prefetch(c.metadata)
+	memory.Prefetch(c.account)
+	if fd, ok := c.sock.fd.(*polledFD); ok {
+		memory.Prefetch(fd)
+	}
 }
 
 // takeTurn reads what has arrived and writes what it can. It takes the lock.
@@ -123,11 +138,7 @@ func (c *conn) skipPreface(input []byte) []byte {
 }
 
 func (c *conn) parseFrame(encoded []byte) {
-	c.parser.frame.Reset(encoded)
-	frame, err := c.parser.framer.ReadFrame()
-	if err == nil {
-		err = c.onFrame(frame)
-	}
+	err := c.onFrame(encoded)
 	if c.idleFrames > maxIdleFrames {
 		err = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
@@ -149,13 +160,29 @@ var (
 )
 
 // onFrame handles one frame. An error ends the connection.
-func (c *conn) onFrame(frame http2.Frame) error {
-	header := frame.Header()
+func (c *conn) onFrame(encoded []byte) error {
+	payload := encoded[frameHeaderSize:]
+	header := http2.FrameHeader{
+		Length: uint32(len(payload)), Type: http2.FrameType(encoded[3]), Flags: http2.Flags(encoded[4]),
+		StreamID: binary.BigEndian.Uint32(encoded[5:]) & maxStreamID,
+	}
 	if (c.block != nil) != (header.Type == http2.FrameContinuation) || !c.greeted && header.Type != http2.FrameSettings {
 		return errProtocol
 	}
 	if header.Length == 0 || header.Type != http2.FrameData && header.Type != http2.FrameHeaders {
 		c.idleFrames++
+	}
+	// The two frames of a usual call have nothing but their payload, and need no framer.
+	switch last, others := header.Flags.Has(http2.FlagDataEndStream), header.Flags&^http2.FlagDataEndStream; {
+	case header.Type == http2.FrameData && others == 0:
+		return c.onData(header, payload)
+	case header.Type == http2.FrameHeaders && others == http2.FlagHeadersEndHeaders && header.StreamID%2 == 1:
+		return c.onHeaderBlock(headerBlock{header.StreamID, last, payload})
+	}
+	c.parser.frame.Reset(encoded)
+	frame, err := c.parser.framer.ReadFrame()
+	if err != nil {
+		return err
 	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
@@ -163,7 +190,7 @@ func (c *conn) onFrame(frame http2.Frame) error {
 	case *http2.ContinuationFrame:
 		return c.onContinuation(f)
 	case *http2.DataFrame:
-		return c.onData(f)
+		return c.onData(header, f.Data())
 	case *http2.WindowUpdateFrame:
 		return c.onWindowUpdate(f)
 	case *http2.RSTStreamFrame:
@@ -189,15 +216,15 @@ func (c *conn) stream(id uint32) (*Stream, error) {
 	if id%2 == 0 || id > c.lastID && c.phase < draining {
 		return nil, errProtocol
 	}
-	return c.streams[id], nil
+	return c.streams.get(id), nil
 }
 
-func (c *conn) onData(f *http2.DataFrame) error {
+func (c *conn) onData(f http2.FrameHeader, data []byte) error {
 	s, err := c.stream(f.StreamID)
 	if err != nil {
 		return err
 	}
-	if len(f.Data()) > 0 && (s == nil || len(s.input) == 0) { // the start of a message
+	if len(data) > 0 && (s == nil || len(s.input) == 0) { // the start of a message
 		c.noteData(s)
 	}
 	if c.owed += int(f.Length); c.owed >= connWindow/4 {
@@ -215,8 +242,8 @@ func (c *conn) onData(f *http2.DataFrame) error {
 		s.reset(http2.ErrCodeFlowControl)
 	default:
 		s.owed += int(f.Length)
-		c.moved += len(f.Data())
-		s.onInput(f.Data(), f.StreamEnded())
+		c.moved += len(data)
+		s.onInput(data, f.Flags.Has(http2.FlagDataEndStream))
 	}
 	return nil
 }
@@ -281,8 +308,8 @@ func (c *conn) onSettings(f *http2.SettingsFrame) error {
 	}
 	if change := window - c.streamWindow; change != 0 {
 		c.streamWindow = window
-		c.idleFrames += len(c.streams) / 16 // this frame is dearer than most
-		for _, s := range c.streams {
+		c.idleFrames += c.streams.count / 16 // this frame is dearer than most
+		for s := range c.streams.all {
 			if !s.growWindow(change) {
 				return errFlowControl
 			}

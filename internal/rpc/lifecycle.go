@@ -27,7 +27,7 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		c.writeReset(block.stream, http2.ErrCodeProtocol)
 		return
 	}
-	if len(c.streams) >= maxConnStreams || !c.affords(0) {
+	if c.streams.count >= maxConnStreams || !c.affords(0) {
 		c.server.metrics.shed.Inc()
 		c.writeReset(block.stream, http2.ErrCodeRefusedStream)
 		return
@@ -37,7 +37,7 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	if md != c.metadata {
 		s.headerSize = md.size()
 	}
-	c.streams[s.id] = s
+	c.streams.add(s)
 	if !md.grpc {
 		s.plain = &plainCall{stream: s, verb: r.verb, path: r.path}
 		s.headerSize += len(r.verb) + len(r.path)
@@ -64,7 +64,7 @@ func (s *Stream) route(r request) error {
 	if s.method = s.conn.server.methods[r.path]; s.method == nil {
 		return status.Errorf(codes.Unimplemented, "unknown method %.200q", r.path)
 	}
-	s.method.stats.onStart()
+	s.conn.tally.of(s.method).started++
 	if r.verb != http.MethodPost {
 		return status.Error(codes.Internal, "rpc: a gRPC request must be a POST")
 	}
@@ -222,7 +222,7 @@ func (s *Stream) stop() {
 	s.ended, s.input = true, nil
 	s.recharge()
 	if s.method != nil {
-		s.method.stats.onEnd(s.outcome.Code(), time.Since(s.started))
+		s.conn.tally.countEnd(s)
 	}
 	if s.cancel != nil {
 		s.cancel()
@@ -278,7 +278,7 @@ var cancelled = statusOf(errStreamGone)
 // drop removes the stream from its connection. Its handler may still be running.
 func (s *Stream) drop() {
 	c := s.conn
-	delete(c.streams, s.id)
+	c.streams.remove(s)
 	c.headerBytes, s.headerSize = c.headerBytes-s.headerSize, 0
 	if s.inQueue && c.phase < closing {
 		c.waiting = slices.DeleteFunc(c.waiting, func(other *Stream) bool { return other == s })

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -36,25 +37,50 @@ func asMessage(value any) (proto.Message, error) {
 	return message, nil
 }
 
+// An Encoder is a message that writes its own protobuf, which spares the reflection.
+type Encoder interface {
+	EncodedSize() int
+	AppendEncoded([]byte) []byte
+}
+
 // encode returns a message with its prefix, having paid for a large one. Replies
 // are never compressed, which the protocol leaves to the sender.
 func (s *Stream) encode(value any) (*buffer, error) {
+	if encoder, ok := value.(Encoder); ok {
+		size := encoder.EncodedSize()
+		if err := s.payToEncode(size); err != nil {
+			return nil, err
+		}
+		b := newBuffer()
+		b.bytes = encoder.AppendEncoded(appendPrefix(slices.Grow(b.bytes, prefixSize+size), size))
+		return b, nil
+	}
 	message, err := asMessage(value)
 	if err != nil {
 		return nil, err
 	}
 	size := proto.Size(message)
-	if size > math.MaxInt32 {
-		return nil, status.Errorf(codes.ResourceExhausted, "rpc: a reply of %d bytes is over the limit of 2 GiB", size)
-	}
-	if size > writeSize {
-		s.conn.mu.Lock()
-		err = s.payToQueue(prefixSize + size)
-		if s.conn.unlock(); err != nil {
-			return nil, err
-		}
+	if err := s.payToEncode(size); err != nil {
+		return nil, err
 	}
 	return marshal(message, size)
+}
+
+func (s *Stream) payToEncode(size int) error {
+	if size <= writeSize {
+		return nil
+	}
+	if size > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "rpc: a reply of %d bytes is over the limit of 2 GiB", size)
+	}
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	return s.payToQueue(prefixSize + size)
+}
+
+// appendPrefix begins an uncompressed message of that size.
+func appendPrefix(b []byte, size int) []byte {
+	return binary.BigEndian.AppendUint32(append(b, 0), uint32(size))
 }
 
 // marshal needs the size that proto.Size has just returned.
@@ -65,7 +91,7 @@ func marshal(message proto.Message, size int) (*buffer, error) {
 
 // add appends a message with its prefix. It needs the size as marshal does.
 func (b *buffer) add(message proto.Message, size int) (err error) {
-	b.bytes = binary.BigEndian.AppendUint32(append(b.bytes, 0), uint32(size))
+	b.bytes = appendPrefix(b.bytes, size)
 	if b.bytes, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(b.bytes, message); err != nil {
 		return status.Errorf(codes.Internal, "rpc: cannot encode the reply: %v", err)
 	}

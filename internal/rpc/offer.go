@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"encoding/binary"
-
 	"github.com/swapline/swapline/internal/memory"
 )
 
@@ -41,7 +39,7 @@ func (o *Offer) Add(head []byte, rest [][]byte) bool {
 	if o.buffer == nil {
 		o.buffer = newBuffer()
 	}
-	b := append(binary.BigEndian.AppendUint32(append(o.buffer.bytes, 0), uint32(size)), head...)
+	b := append(appendPrefix(o.buffer.bytes, size), head...)
 	for _, part := range rest {
 		b = append(b, part...)
 	}

@@ -192,6 +192,7 @@ func (f *lateFlush) Run() {
 // asks the poller to come back for the rest.
 func (c *conn) flush() {
 	c.flushDue = false
+	c.tally.publish()
 	if c.phase == closed {
 		return
 	}

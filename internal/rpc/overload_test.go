@@ -41,7 +41,7 @@ func TestReadsOfOneKeyAreRefusedLast(t *testing.T) {
 		waittest.Until(t, "the reply has left", func() bool {
 			conn.mu.Lock()
 			defer conn.unlock()
-			return len(conn.streams) == 0 && conn.out == nil
+			return conn.streams.count == 0 && conn.out == nil
 		})
 		conn.mu.Lock()
 		conn.close()

@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"encoding/binary"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -36,7 +34,7 @@ func (s *Stream) AccountIn(pool *memory.Pool) *memory.Account {
 // It is only for calls that may be repeated: one that ends inside the message counts as refused.
 func (s *Stream) BeginMessage(size int, head []byte) error {
 	b := newBuffer()
-	b.bytes = append(binary.BigEndian.AppendUint32(append(b.bytes, 0), uint32(size)), head...)
+	b.bytes = append(appendPrefix(b.bytes, size), head...)
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	if s.awaitSent(); s.ended {
@@ -44,7 +42,7 @@ func (s *Stream) BeginMessage(size int, head []byte) error {
 		return s.endError()
 	}
 	s.partsDue = size - len(head)
-	s.countSent(1, size)
+	s.conn.tally.countSent(s.method, 1, size)
 	s.write(b)
 	return nil
 }

@@ -21,9 +21,11 @@ import (
 // Stream is one call, unary or streaming. It implements grpc.ServerStream.
 // Any number of goroutines may send on it.
 type Stream struct {
+	id   uint32
+	next *Stream // in its bucket of conn.streams; guarded by conn.mu
+
 	// Set before the handler starts.
 	conn        *conn
-	id          uint32
 	method      *method    // nil for plain HTTP and unknown methods
 	plain       *plainCall // nil for gRPC
 	metadata    *metadataSet
@@ -123,6 +125,9 @@ func (s *Stream) TLS() (tls.ConnectionState, bool) {
 // are held together share a write if they share a connection.
 func (s *Stream) Hold(reply proto.Message, err error) { s.reply(reply, err, true) }
 
+// HoldEncoded is Hold for a reply that encodes itself.
+func (s *Stream) HoldEncoded(reply Encoder) { s.reply(reply, nil, true) }
+
 // Deliver sends a reply that was held.
 func (s *Stream) Deliver() {
 	c := s.conn
@@ -192,7 +197,7 @@ func (s *Stream) send(b *buffer, messages int) error {
 		b.release()
 		return s.endError()
 	}
-	s.countSent(messages, len(b.bytes)-messages*prefixSize)
+	c.tally.countSent(s.method, messages, len(b.bytes)-messages*prefixSize)
 	s.write(b)
 	s.settleClaim()
 	return nil
@@ -221,13 +226,6 @@ func (s *Stream) payToQueue(size int) (err error) {
 	return err
 }
 
-func (s *Stream) countSent(messages, size int) {
-	if s.method != nil {
-		s.method.stats.sent.Add(float64(messages))
-		s.conn.server.sent.Add(uint64(size))
-	}
-}
-
 func (s *Stream) endError() error {
 	if s.outcome == nil {
 		return errStreamGone
@@ -242,7 +240,6 @@ func (s *Stream) RecvMsg(message any) error {
 	if err != nil {
 		return err
 	}
-	s.countReceived(input)
 	if err = s.decode(input, message); err != nil {
 		s.End(err)
 	}
@@ -272,12 +269,8 @@ func (s *Stream) awaitMessage() ([]byte, error) {
 		s.end(err)
 		return nil, err
 	}
+	s.conn.tally.countReceived(s.method, message)
 	return message, nil
-}
-
-func (s *Stream) countReceived(message []byte) {
-	s.method.stats.received.Add(1)
-	s.conn.server.received.Add(uint64(len(message) - prefixSize))
 }
 
 var errHeadersSent = status.Error(codes.Internal, "rpc: the response headers have already been sent")

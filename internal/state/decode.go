@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -181,13 +183,25 @@ func (o *putOperation) decode(body []byte) bool {
 // decode takes a range with no options, which is what a compare-and-swap reads when it fails.
 func (o *rangeOperation) decode(body []byte) bool {
 	o.op.Request, o.oneOf.RequestRange, o.request = &o.oneOf, &o.request, pb.RangeRequest{}
-	m, f := &o.request, schema.Fields{Rest: body}
+	return decodePlainRange(body, &o.request)
+}
+
+// DecodeRange is proto.Unmarshal into an empty request, whose keys may point into encoded.
+func DecodeRange(encoded []byte, m *pb.RangeRequest) error {
+	if decodePlainRange(encoded, m) {
+		return nil
+	}
+	return proto.Unmarshal(encoded, m)
+}
+
+func decodePlainRange(body []byte, m *pb.RangeRequest) bool {
+	f := schema.Fields{Rest: body}
 	for f.Next() {
 		switch f.Tag() {
 		case 1<<3 | schema.BytesType:
-			m.Key = f.Bytes
+			m.Key = slices.Clip(f.Bytes)
 		case 2<<3 | schema.BytesType:
-			m.RangeEnd = f.Bytes
+			m.RangeEnd = slices.Clip(f.Bytes)
 		default:
 			return false
 		}

@@ -73,12 +73,13 @@ func (h *heap) holder(id ID) int {
 
 // guess returns about how many of an extent's records come before an ID, if they are evenly spread.
 func (h *heap) guess(place int, id ID) int {
-	first, count := h.firsts[place].Major, uint64(h.extents[place].Count)
-	before := id.Major - min(first, id.Major)
+	first, count := h.firsts[place], int64(h.extents[place].Count)
+	before := int64(id.Major - min(first.Major, id.Major))
 	if place+1 < len(h.firsts) {
-		before = before * count / max(h.firsts[place+1].Major-first, 1)
+		next := h.firsts[place+1]
+		before = before * (count + int64(first.Minor) - int64(next.Minor)) / max(int64(next.Major-first.Major), 1)
 	}
-	return int(min(before, count))
+	return int(max(min(before+int64(id.Minor)-int64(first.Minor), count), 0))
 }
 
 // find returns where a live record is. The table is nil if there is no such record.
