@@ -20,9 +20,10 @@ const (
 	mergePeriod = 2 * time.Second
 	// A replica is busy if it uses this share of a core.
 	mergeShare = 0.5
-	// A merge that copies takes over mergeCopies, and holds up every page fault meanwhile. So a pause follows it.
+	// A merge that copies takes over mergeCopies, and holds up every page fault meanwhile. So a pause
+	// follows, of mergeRest times its length. One merge can take from half a millisecond to over ten.
 	mergeCopies = 50 * time.Microsecond
-	mergePause  = 2 * time.Millisecond
+	mergeRest   = 20
 )
 
 // useHugePages merges a busy replica's memory into huge pages until ctx ends, where the kernel
@@ -31,11 +32,14 @@ func useHugePages(ctx context.Context) {
 	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
 		return
 	}
-	for used := processTime(); wait.Beat(ctx, mergePeriod); {
+	for used, wasBusy := processTime(), false; wait.Beat(ctx, mergePeriod); {
 		before := used
-		if used = processTime(); float64(used-before) > mergeShare*float64(mergePeriod) && mergeResident(ctx) != nil {
+		used = processTime()
+		busy := float64(used-before) > mergeShare*float64(mergePeriod)
+		if busy && wasBusy && mergeResident(ctx) != nil { // a burst would be over before the merges had paid
 			return
 		}
+		wasBusy = busy
 	}
 }
 
@@ -59,7 +63,7 @@ func mergeResident(ctx context.Context) error {
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE); errors.Is(errno, unix.ENOMEM) {
 				return nil // the machine has none to spare just now
 			}
-			if time.Since(began) > mergeCopies && !wait.Sleep(ctx, mergePause) {
+			if took := time.Since(began); took > mergeCopies && !wait.Sleep(ctx, min(mergeRest*took, mergePeriod)) {
 				return ctx.Err()
 			}
 		}
