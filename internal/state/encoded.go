@@ -98,7 +98,9 @@ func (r *RangeReply) AppendEncoded(b []byte) []byte {
 }
 
 // encodedFields returns those that were never decoded, such as the keys of a small list.
-func (r *RangeReply) encodedFields() []byte { return (*pb.RangeResponse)(r).ProtoReflect().GetUnknown() }
+func (r *RangeReply) encodedFields() []byte {
+	return (*pb.RangeResponse)(r).ProtoReflect().GetUnknown()
+}
 
 func (r *RangeReply) headerFields() [4]int64 {
 	h := r.Header
