@@ -68,8 +68,8 @@ type conn struct {
 	tally tally // published by the next flush, if one is due
 
 	// Output.
-	out          *buffer   // frames for the next write; nil between writes
-	waiting      []*Stream // have data and stream window, in turn order
+	out          *buffer // frames for the next write; nil between writes
+	waiting      []*pipe // have data and stream window, in turn order
 	window       int
 	streamWindow int
 	inTurn       bool // the poller will flush when its turn ends

@@ -323,8 +323,6 @@ func (s *Stream) resume(err error) {
 	}
 }
 
-func (s *Stream) stepReady() bool { return s.receivable() && !s.sawEOF }
-
 // notify wakes the handler, parked or waiting, if it has something to do. It
 // needs conn.mu.
 func (s *Stream) notify() {

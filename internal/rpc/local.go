@@ -51,8 +51,7 @@ func (s *Server) Call(caller *Caller, fullMethod string) (LocalCall, error) {
 	s.open.Add(1)
 	s.accepting.Done()
 	c := &conn{server: s, account: caller.Account, sock: socket{remote: caller}, phase: socketless, awaited: unix.EPOLLIN}
-	stream := &Stream{conn: c, metadata: &metadataSet{fields: caller.Metadata, grpc: true}, started: time.Now(), claim: c.account.Claim()}
-	stream.changed.L = &c.mu
+	stream := c.newStream(0, &metadataSet{fields: caller.Metadata, grpc: true}, time.Now())
 	stream.eager.Store(true) // a goroutine waits for it, so gathering would save no wake-up
 	call := LocalCall{stream}
 	call.asPoller(func() {
@@ -158,12 +157,5 @@ func (l LocalCall) Close() {
 		c.phase = closed
 		l.stream.drop()
 		c.server.open.Done()
-	}
-}
-
-// wakeLocalCaller tells a [LocalCall] what frames would tell a client. It needs conn.mu.
-func (s *Stream) wakeLocalCaller() {
-	if s.conn.phase == socketless {
-		s.changed.Broadcast()
 	}
 }

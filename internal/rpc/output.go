@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"runtime"
 	"sync"
@@ -77,68 +76,6 @@ func (c *conn) writeHeaders(stream uint32, block []byte, flags http2.Flags) {
 // hasRoom reports whether data may join the next write.
 func (c *conn) hasRoom() bool {
 	return c.window > 0 && len(c.sock.unsent) == 0 && (c.out == nil || len(c.out.bytes) < writeSize)
-}
-
-// writeData writes one frame's worth of data, and returns how much that was.
-func (s *Stream) writeData(data []byte) int {
-	c := s.conn
-	n := min(len(data), maxFrameSize, s.window, c.window)
-	c.answerProbeIfDue(n)
-	c.writeFrame(http2.FrameData, 0, s.id, data[:n])
-	s.window -= n
-	c.window -= n
-	c.ping.sent += n
-	c.moved += n
-	c.idleFrames = 0
-	return n
-}
-
-// write sends what it can of a message and queues the rest. It takes over b.
-// The stream must have nothing queued.
-func (s *Stream) write(b *buffer) {
-	rest := s.writeSome(b.bytes)
-	if len(rest) > 0 && b.pooled() {
-		rest = bytes.Clone(rest)
-	}
-	s.queue(rest)
-	b.release()
-}
-
-// writeSome adds what it can of data to the next write, and returns the rest.
-func (s *Stream) writeSome(data []byte) []byte {
-	s.writeResponseHeaders()
-	for c := s.conn; len(data) > 0 && s.window > 0 && len(c.waiting) == 0 && c.hasRoom(); {
-		data = data[s.writeData(data):]
-	}
-	return data
-}
-
-// queue keeps data until it has been written.
-func (s *Stream) queue(data []byte) {
-	if len(data) == 0 {
-		return
-	}
-	s.unsent, s.unsentSize = data, cap(data)
-	s.recharge()
-	s.joinQueue()
-	s.wakeLocalCaller()
-	if !s.conn.inTurn {
-		s.conn.flush()
-	}
-}
-
-// growWindow changes what the stream may send. It reports false on overflow.
-func (s *Stream) growWindow(n int) bool {
-	s.window += n
-	s.joinQueue()
-	return s.window <= maxWindow
-}
-
-func (s *Stream) joinQueue() {
-	if !s.inQueue && len(s.unsent) > 0 && s.window > 0 {
-		s.inQueue = true
-		s.conn.waiting = append(s.conn.waiting, s)
-	}
 }
 
 // fill adds queued data to the next write, a frame from each stream in turn. A
@@ -217,7 +154,7 @@ func (c *conn) flush() {
 // the client opens its window. If that news took its turn behind every other socket's
 // input, the reply would wait a further lap for each window that it needs.
 func (c *conn) holdsUpInlineReply() bool {
-	return c.window <= 0 && len(c.waiting) > 0 && c.waiting[0].inline
+	return c.window <= 0 && len(c.waiting) > 0 && c.waiting[0].call.inline
 }
 
 func (c *conn) writeOut() {

@@ -17,18 +17,6 @@ var errWrongSize = status.Error(codes.Internal, "rpc: the parts of a message add
 // Only the goroutine that sends may use it.
 func (s *Stream) Claim() *memory.Claim { return &s.claim }
 
-// AccountIn returns the connection's account in a second pool, for what a service
-// holds as long as a stream lasts. Every call must give the same pool.
-func (s *Stream) AccountIn(pool *memory.Pool) *memory.Account {
-	c := s.conn
-	c.mu.Lock()
-	defer c.unlock()
-	if c.second == nil {
-		c.second = pool.NewAccount()
-	}
-	return c.second
-}
-
 // BeginMessage starts a message of that size with head, which should be short. The rest must
 // follow through SendPart. A unary handler then calls End, and what it returns is dropped.
 // It is only for calls that may be repeated: one that ends inside the message counts as refused.
@@ -66,23 +54,4 @@ func (s *Stream) SendPart(part []byte) error {
 		return s.endError()
 	}
 	return nil
-}
-
-// awaitSent needs conn.mu.
-func (s *Stream) awaitSent() {
-	for len(s.unsent) > 0 && !s.ended {
-		s.changed.Wait()
-	}
-}
-
-// settleClaim follows the queueing of a message that the claim paid for. Its
-// connection's account has the unsent bytes from then on. It needs conn.mu.
-func (s *Stream) settleClaim() {
-	if s.claim.Settle(int64(s.unsentSize)); s.claim.Oversize() && len(s.unsent) > 0 {
-		s.unsentClaim, s.unsentSize = s.claim.Move(), oversizeToken
-		s.recharge()
-	} else if s.claim.Bytes() > 0 {
-		s.conn.settle()
-		s.claim.Release()
-	}
 }

@@ -372,7 +372,7 @@ func TestSilentClientsAreDropped(t *testing.T) {
 }
 
 func TestAContextBuildsNoMetadataForAnotherKey(t *testing.T) {
-	call := &callContext{metadata: new(metadataSet)}
+	call := &callContext{pipe: pipe{origin: origin{metadata: new(metadataSet)}}}
 	if memory.ClaimOf(call) != nil || call.metadata.ctx != nil {
 		t.Error("it has a claim, or has built its metadata")
 	}

@@ -3,10 +3,8 @@ package rpc
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,48 +19,25 @@ import (
 // Stream is one call, unary or streaming. It implements grpc.ServerStream.
 // Any number of goroutines may send on it.
 type Stream struct {
-	id   uint32
 	next *Stream // in its bucket of conn.streams; guarded by conn.mu
+	pipe
 
 	// Set before the handler starts.
-	conn        *conn
-	method      *method    // nil for plain HTTP and unknown methods
-	plain       *plainCall // nil for gRPC
-	metadata    *metadataSet
+	method      *method // nil for plain HTTP and unknown methods
 	started     time.Time
 	deadline    time.Time
 	request     []byte   // of a unary call, on its way to a worker
 	parking     *parking // set by the handler
 	contextOnce sync.Once
 	ctx         context.Context
-	eager       atomic.Bool
 	unhurried   bool
 	inline      bool // an InlineHandler has it
 
 	// Guarded by conn.mu.
-	changed         sync.Cond // input arrived, output left, or the call ended
-	cancel          context.CancelFunc
-	input           []byte // received, and not yet taken by the handler
-	owed            int    // received, and not yet returned to the client's window
-	unsent          []byte // the rest of one message
-	window          int
-	header, trailer metadata.MD
-	outcome         *status.Status // nil is OK
-	ifDropped       error          // see IfReplyIsDropped
-
-	headerSize, requestSize, unsentSize int // for the budget
-	charge                              int
-	claim, unsentClaim                  memory.Claim // the second only if the unsent message is oversize
-	partsDue                            int          // bytes of the message that was begun
-
-	admitted    bool // a handler has it
-	parked      bool // and has no goroutine now
-	inputEnded  bool
-	sawEOF      bool // the handler knows that
-	headersSent bool
-	inQueue     bool // in conn.waiting
-	ended       bool // outcome is settled
-	gone        bool // no longer in conn.streams
+	cancel      context.CancelFunc
+	ifDropped   error // see IfReplyIsDropped
+	parked      bool  // admitted, and with no goroutine now
+	requestSize int   // for the budget
 }
 
 // StreamOf returns the stream that a handler's context belongs to, or nil.
@@ -91,33 +66,14 @@ func (s *Stream) Context() context.Context {
 	return s.ctx
 }
 
-// Metadata returns the first value of a request header, or "". It costs less
-// than going through Context.
-func (s *Stream) Metadata(name string) string { return s.metadata.get(name) }
-
 // Method returns the call's full name, as in "/package.Service/Method".
 func (s *Stream) Method() string { return s.method.name }
-
-// Account is that of the stream's connection, for what a handler holds on its behalf.
-func (s *Stream) Account() *memory.Account { return s.conn.account }
-
-// Eager reports whether the client is sending request after request, so that a
-// delay to one would hold up the rest.
-func (s *Stream) Eager() bool { return s.eager.Load() }
 
 // Abandoned reports whether the client has left, or its deadline has passed.
 func (s *Stream) Abandoned() bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	return s.ended || !s.deadline.IsZero() && time.Now().After(s.deadline)
-}
-
-// TLS returns the connection's TLS state, and whether it has any.
-func (s *Stream) TLS() (tls.ConnectionState, bool) {
-	if s.conn.tls == nil {
-		return tls.ConnectionState{}, false
-	}
-	return s.conn.tls.ConnectionState(), true
 }
 
 // Hold finishes a call that an InlineHandler took, with a reply or an error. It
@@ -226,13 +182,6 @@ func (s *Stream) payToQueue(size int) (err error) {
 	return err
 }
 
-func (s *Stream) endError() error {
-	if s.outcome == nil {
-		return errStreamGone
-	}
-	return s.outcome.Err()
-}
-
 // RecvMsg waits for the client's next message. It returns io.EOF after the
 // last; any other error ends the call.
 func (s *Stream) RecvMsg(message any) error {
@@ -245,8 +194,6 @@ func (s *Stream) RecvMsg(message any) error {
 	}
 	return err
 }
-
-func (s *Stream) receivable() bool { return s.ended || s.inputEnded || hasMessage(s.input) }
 
 func (s *Stream) awaitMessage() ([]byte, error) {
 	s.conn.mu.Lock()
@@ -291,14 +238,6 @@ func (s *Stream) SendHeader(md metadata.MD) error {
 		s.writeResponseHeaders()
 	}
 	return err
-}
-
-func (s *Stream) addHeader(md metadata.MD) error {
-	if s.headersSent || s.ended {
-		return errHeadersSent
-	}
-	s.header = metadata.Join(s.header, md)
-	return nil
 }
 
 // SetTrailer adds to the trailers.

@@ -16,7 +16,7 @@ func TestStreamTableAgreesWithAMap(t *testing.T) {
 				t.Fatalf("stream %d is %p of %d, want %p of %d", id, s, table.count, model[id], len(model))
 			}
 			if s == nil {
-				model[id] = &Stream{id: id}
+				model[id] = &Stream{pipe: pipe{id: id}}
 				table.add(model[id])
 			} else {
 				delete(model, id)
