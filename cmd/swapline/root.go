@@ -4,14 +4,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"strings"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
+
+// askPause follows a call that one replica could not take.
+const askPause = 100 * time.Millisecond
 
 var errEarlierRelease = errors.New("the replica that answered has an earlier release")
 
@@ -24,10 +36,34 @@ type rootLogin struct {
 
 // invoke calls one of Swapline's own methods, and words its error for an operator.
 func (c rootLogin) invoke(ctx context.Context, endpoints []string, method string, request, reply proto.Message) error {
+	return c.with(ctx, endpoints, func(conn *grpc.ClientConn) error { return conn.Invoke(ctx, method, request, reply) })
+}
+
+// ask makes a call that is safe to repeat, on one replica after another until one can answer.
+func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Method[Request, Reply], request Request) (reply Reply, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	err := c.with(ctx, c.Endpoints, func(conn *grpc.ClientConn) (err error) {
+		for {
+			reply, err = method.Call(ctx, conn, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+			passing := status.Code(err) == codes.Unavailable && !errors.Is(err, state.ErrNotUpgraded) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+			if !passing || !wait.Sleep(ctx, askPause) {
+				return err
+			}
+		}
+	})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("no replica answered at --endpoints within %v: %w", c.Timeout, err)
+	}
+	return reply, err
+}
+
+// with logs in, makes calls, and words their error for an operator.
+func (c rootLogin) with(ctx context.Context, endpoints []string, calls func(*grpc.ClientConn) error) error {
 	client, err := c.connect(ctx, endpoints)
 	if err == nil {
 		defer client.Close()
-		err = client.ActiveConnection().Invoke(ctx, method, request, reply)
+		err = calls(client.ActiveConnection())
 	}
 	switch {
 	case err == nil:

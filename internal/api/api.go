@@ -176,6 +176,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	registrar.RegisterService(s.upgradeService(), s)
 	registrar.RegisterService(s.migrationService(), s)
+	adminService{s}.register(registrar)
 	pb.RegisterAuthServer(registrar, newAuthService(s))
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
 	s.registerLocks(registrar)

@@ -1,0 +1,13 @@
+package api
+
+import (
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/rpc"
+)
+
+// adminService serves the calls that etcd lacks.
+type adminService struct{ *server }
+
+func (s adminService) register(registrar *rpc.Server) {
+	registrar.RegisterService(admin.Service(), s)
+}
