@@ -40,3 +40,18 @@ Writes did not queue after the return, so that was the shared disk's doing. Late
 ## Small read replicas
 
 The direct fleet needs more packets than three machines' tunnels carry, so the third question takes 45 one-core replicas, each with 2,000 connections from a small machine of its own.
+These are single runs of 08d057c. A voter was frozen for 8 s, and on its return a third of the clients reconnected and listed again within 3 s. No answer was wrong, and no lease was lost.
+
+| Replicas | Machines | All 45 ready, from empty | Memory of each | Steady read p50; p99 | Read p99 in the reconnect | Longest read | Reads refused |
+|---|---|---|---|---|---|---|---|
+| Partial | 100,000 | 1 to 3 s | 61 MB | 12; 43 ms | 80 ms | 171 ms | None |
+| Partial | 250,000 | | 66 MB | 18; 82 ms | 229 ms | 544 ms | 0.5%, in the reconnect |
+| Whole, 44 of them under load | 250,000 | 12 to 48 s | 285 MB | 96; 401 ms | 1.25 s | 1.95 s | 11%, in the reconnect |
+
+At 250,000 a partial replica's server took 0.22 of its core, by a profile. The tunnel took 0.23, the kernel about as much, and the host kept 0.06 to 0.2 waiting.
+So I had not expected the machines to be full, but they nearly were. A whole replica also received 8 to 14 MB/s and applied every write, and was full.
+The run at 100,000 kept the longer log of the other, so its voter needed no file.
+
+`torture record` called the first of these runs broken, since partial replicas refuse to hash the whole store. That was the checker's fault. It found nothing else.
+
+More machines would not have answered anything more: the voters were under 3 cores busy, and each small machine's limit was its own core.
