@@ -14,9 +14,8 @@ const (
 	// longestTurn is when a call that is still on its way makes room for the next. It has a long
 	// range, a distant helper or no memory, and would otherwise keep quick ones waiting.
 	longestTurn = 25 * time.Millisecond
-	// crowdPatience is the longest wait for a turn.
-	// It should outlast the crowd, since those who lose patience come all at once.
-	crowdPatience = 3 * time.Second
+	// crowdPatience is the longest wait for a turn. The client then does better at a replica that does not lag.
+	crowdPatience = 200 * time.Millisecond
 )
 
 // A crowd is the large lists that come by the thousand to a replica that has been away, when its
@@ -25,8 +24,7 @@ const (
 // Small lists need none: they are riders. The channel has an element for each turn in use.
 type crowd chan struct{}
 
-// awaitTurn refuses nothing: if ctx or its patience ends, the call goes on without a turn.
-// end may be called more than once.
+// awaitTurn returns nil if ctx or its patience ends first. end may be called more than once.
 func (c crowd) awaitTurn(ctx context.Context) (end func()) {
 	select {
 	case c <- struct{}{}:
@@ -39,7 +37,7 @@ func (c crowd) awaitTurn(ctx context.Context) (end func()) {
 	case <-time.After(crowdPatience):
 	case <-ctx.Done():
 	}
-	return func() {}
+	return nil
 }
 
 // ScanInTurn is Scan for a client, which may be one of a crowd. Its turn ends with its first piece at the latest.
@@ -48,6 +46,10 @@ func (r *Reader) ScanInTurn(ctx context.Context, scan Scan, send func(state.Piec
 		return r.Scan(ctx, scan, send)
 	}
 	end := r.listers.awaitTurn(ctx)
+	if end == nil {
+		r.refused.Inc()
+		return ErrBehind
+	}
 	defer end()
 	return r.Scan(ctx, scan, func(piece state.Piece) error {
 		end()

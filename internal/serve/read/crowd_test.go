@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"runtime"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/store/storetest"
@@ -77,7 +75,7 @@ func TestListsTakeTurnsWhileTheFileLags(t *testing.T) {
 }
 
 // waitBehind returns how long a call waits for its turn behind so many that never end.
-func waitBehind(t *testing.T, slow int) (waited time.Duration) {
+func waitBehind(t *testing.T, slow int) (waited time.Duration, served bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := make(crowd, crowdWidth)
 		var all sync.WaitGroup
@@ -86,23 +84,27 @@ func waitBehind(t *testing.T, slow int) (waited time.Duration) {
 		}
 		synctest.Wait()
 		began := time.Now()
-		c.awaitTurn(t.Context())()
+		served = c.awaitTurn(t.Context()) != nil
 		waited = time.Since(began)
 		all.Wait()
 	})
-	return waited
+	return waited, served
 }
 
 func TestSlowListsDoNotKeepTheirTurns(t *testing.T) {
-	if waited := waitBehind(t, 500); waited > 200*time.Millisecond {
+	if waited, served := waitBehind(t, 500); !served || waited > 200*time.Millisecond {
 		t.Errorf("a list waited %v for its turn", waited)
 	}
 }
 
 func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
-	var fault error
-	if waited := waitBehind(t, 4000); waited > 500*time.Millisecond {
-		fault = fmt.Errorf("a list waited %v for its turn", waited)
+	if waited, _ := waitBehind(t, 4000); waited > 500*time.Millisecond {
+		t.Errorf("a list waited %v for its turn", waited)
 	}
-	knownbug.Fails(t, fault)
+}
+
+func TestListsThatGetNoTurnDoNotComeAllAtOnce(t *testing.T) {
+	if asked, _ := waitingLists(t, 4000, true, 5*time.Second); asked > 1000 {
+		t.Errorf("%d lists asked for a round", asked)
+	}
 }
