@@ -1,16 +1,21 @@
 package memory
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // A Claim is what one call holds of an account, for a reply that it is building.
 // One goroutine may use it at a time.
 //
 // A reply that must be built whole can outgrow its share. One such at a time is
-// oversize: it is counted apart, so that it takes nothing from other clients.
+// oversize: it is counted apart, so that it takes nothing from other clients. Once
+// it is built it can step aside, and the next may then have what it leaves of LargestClaim.
 type Claim struct {
 	account  *Account
 	bytes    int64
 	oversize bool
+	aside    bool // it is oversize, and has given up the place
 }
 
 // Claim returns an empty claim.
@@ -43,6 +48,8 @@ func (c *Claim) TryGrow(bytes int64) bool {
 	switch p := c.Pool(); {
 	case bytes <= c.bytes:
 		return true
+	case c.aside, bytes > p.largestOrdinary() && !p.leavesRoomFor(bytes):
+		return false
 	case c.oversize:
 	case bytes <= p.largestOrdinary():
 		if !c.account.tryWithin(bytes-c.bytes, p.bulkSize()) {
@@ -64,10 +71,32 @@ func (c *Claim) TryGrow(bytes int64) bool {
 // Settle says that the reply has been built, and holds that many bytes. An oversize
 // claim becomes an ordinary one if they fit, so that a slow reader is in nobody's way.
 func (c *Claim) Settle(bytes int64) {
-	if p := c.Pool(); c.oversize && c.account.tryWithin(bytes, p.bulkSize()) {
+	if p := c.Pool(); c.oversize && !c.aside && c.account.tryWithin(bytes, p.bulkSize()) {
 		<-p.oversize
 		c.bytes, c.oversize = bytes, false
 	}
+}
+
+// mostAside is the size of the largest reply.
+const mostAside = 1 << 30
+
+// StepAside is Settle for a reply that will stay in memory even if it fits no ordinary claim.
+func (c *Claim) StepAside(bytes int64) {
+	if c.Settle(bytes); !c.oversize || c.aside {
+		return
+	}
+	if p := c.Pool(); p.aside.Add(bytes) > min(mostAside, LargestClaim()/2) {
+		p.aside.Add(-bytes)
+	} else {
+		<-p.oversize
+		c.bytes, c.aside = bytes, true
+	}
+}
+
+// leavesRoomFor reports whether an oversize claim fits beside those that have stepped aside.
+func (p *Pool) leavesRoomFor(bytes int64) bool {
+	aside := p.aside.Load()
+	return aside == 0 || bytes <= LargestClaim()-aside
 }
 
 // Await empties the claim, and then waits until it can have that many bytes. Claims that
@@ -87,26 +116,35 @@ func (c *Claim) Await(ctx context.Context, bytes int64) error {
 	select {
 	case p.oversize <- struct{}{}:
 		c.bytes, c.oversize = bytes, true
-		return nil
 	case <-ctx.Done():
 		return ErrShort
 	}
+	for !p.leavesRoomFor(bytes) {
+		if time.Sleep(usherPeriod); ctx.Err() != nil {
+			c.Release()
+			return ErrShort
+		}
+	}
+	return nil
 }
 
 // Release empties the claim, which may then grow again.
 func (c *Claim) Release() {
-	if c.oversize {
-		<-c.account.pool.oversize
-	} else if c.bytes > 0 {
+	switch {
+	case c.aside:
+		c.Pool().aside.Add(-c.bytes)
+	case c.oversize:
+		<-c.Pool().oversize
+	case c.bytes > 0:
 		c.account.Add(-c.bytes)
 	}
-	c.bytes, c.oversize = 0, false
+	c.bytes, c.oversize, c.aside = 0, false, false
 }
 
 // Move empties the claim, and returns what it was.
 func (c *Claim) Move() Claim {
 	moved := *c
-	c.bytes, c.oversize = 0, false
+	c.bytes, c.oversize, c.aside = 0, false, false
 	return moved
 }
 

@@ -38,6 +38,7 @@ type Pool struct {
 	// oversize is held by the one Claim that has outgrown the pool.
 	oversize       chan struct{}
 	oversizeWanted atomic.Int32
+	aside          atomic.Int64 // the bytes of the claims that have stepped aside
 
 	mu      sync.Mutex
 	waiting []*waiter // in order of arrival; an usher runs while there are any

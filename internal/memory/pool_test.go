@@ -108,3 +108,27 @@ func TestOneClaimAtATimeOutgrowsThePoolAndTakesNothingFromIt(t *testing.T) {
 		}
 	})
 }
+
+func TestBuiltRepliesStepAsideUpToABound(t *testing.T) {
+	const reply = mostAside / 2
+	pool := NewPool(1 << 20)
+	var claims [4]Claim
+	for i := range claims {
+		claims[i] = pool.NewAccount().Claim()
+		if built := claims[i].TryGrow(2 * reply); built != (i < 3) {
+			t.Fatalf("reply %d is built: %t", i, built)
+		}
+		claims[i].StepAside(reply)
+	}
+	claims[2].Release()
+	ended, cancel := context.WithTimeout(t.Context(), 10*usherPeriod)
+	defer cancel()
+	if claims[3].TryGrow(LargestClaim()) || claims[3].Await(ended, LargestClaim()) == nil {
+		t.Fatal("the largest claim fits beside others")
+	}
+	claims[0].Release()
+	claims[1].Release()
+	if !claims[3].TryGrow(LargestClaim()) || pool.Used() != 0 {
+		t.Error("their memory has not come back")
+	}
+}

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
@@ -38,7 +37,7 @@ func wantOversize(t *testing.T, pool *memory.Pool) {
 	claim, done := pool.NewAccount().Claim(), make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = claim.Await(t.Context(), bystandersPool)
+		_ = claim.Await(t.Context(), memory.LargestClaim())
 		claim.Release()
 	}()
 	t.Cleanup(func() { <-done })
@@ -132,7 +131,9 @@ func TestAnUnreadReplyTooLargeForThePoolKeepsNoOtherWaiting(t *testing.T) {
 }
 
 func TestAnUnreadReplyThatGetsNoFileKeepsNoOtherWaiting(t *testing.T) {
-	knownbug.Fails(t, buildBesideAnUnreadReply(t, ""))
+	if err := buildBesideAnUnreadReply(t, ""); err != nil {
+		t.Error(err)
+	}
 }
 
 func buildBesideAnUnreadReply(t *testing.T, spillDir string) error {

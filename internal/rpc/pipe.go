@@ -203,7 +203,7 @@ func (p *pipe) recharge() {
 // settleClaim follows the queueing of a message that the claim paid for. Its
 // connection's account has the unsent bytes from then on.
 func (p *pipe) settleClaim() {
-	if p.claim.Settle(int64(p.unsentSize)); p.claim.Oversize() && len(p.unsent) > 0 {
+	if p.claim.StepAside(int64(p.unsentSize)); p.claim.Oversize() && len(p.unsent) > 0 {
 		p.unsentClaim, p.unsentSize = p.claim.Move(), oversizeToken
 		p.recharge()
 	} else if p.claim.Bytes() > 0 {
