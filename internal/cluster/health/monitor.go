@@ -43,6 +43,7 @@ type MonitorOptions struct {
 
 // A Monitor publishes a replica's Verdict.
 type Monitor struct {
+	started time.Time
 	opts    MonitorOptions
 	verdict atomic.Pointer[Verdict]
 
@@ -53,11 +54,12 @@ type Monitor struct {
 	// adrift is how long the replica has not been quorate. served is how long
 	// the cluster has served while a renewal has had no answer.
 	adrift, served time.Duration
+	firstQuorate   time.Time
 }
 
 // NewMonitor returns a Monitor, whose verdicts follow events while Run runs.
 func NewMonitor(o MonitorOptions) *Monitor {
-	m := &Monitor{opts: o, changed: make(chan struct{}), lookedAt: time.Now()}
+	m := &Monitor{opts: o, changed: make(chan struct{}), lookedAt: time.Now(), started: time.Now()}
 	m.verdict.Store(&Verdict{standing{Reason: Searching}, m.changed})
 	return m
 }
@@ -142,7 +144,11 @@ func (m *Monitor) reach(way route.Route, slowElsewhere bool) Reason {
 		m.adrift = 0
 	}
 	quiet := time.Since(found.clusterHeard)
-	alone := found.at.Sub(found.clusterHeard) >= quietBeats*judge.Interval && !hearsMajority && m.adrift > max(aloneLimit, silentBeats*judge.Interval)
+	unheard := found.at.Sub(found.clusterHeard)
+	if found.situation.Self == 0 { // no review has looked at the links yet
+		unheard = min(unheard, time.Since(m.started))
+	}
+	alone := unheard >= quietBeats*judge.Interval && !hearsMajority && m.adrift > max(aloneLimit, silentBeats*judge.Interval)
 	// A cluster that is not heard is taken to serve, since nothing shows an election.
 	clusterServes := quorate || peerInTouch || !hearsMajority && quiet >= silentBeats*judge.Interval
 	if m.opts.MoveTime != nil {
@@ -157,6 +163,11 @@ func (m *Monitor) reach(way route.Route, slowElsewhere bool) Reason {
 	}
 	allowance := max(m.opts.CommitTime(), 2*renewals.Usual)
 	unanswered := clusterServes && renewals.Waited >= unansweredLimit+allowance && m.served >= servedLimit+allowance
+	if quorate && m.firstQuorate.IsZero() {
+		m.firstQuorate = time.Now()
+	}
+	// After a start, the leader may be replaying its log too. It gets the time to say that it is late.
+	unanswered = unanswered && time.Since(m.firstQuorate) >= unansweredLimit
 
 	switch _, chosen, relayed := m.opts.Routes.Relay(); {
 	case relayed && time.Since(chosen) < relayNews && !unanswered:

@@ -3,9 +3,12 @@ package health
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -134,5 +137,22 @@ func TestNobodyIsSentAwayWhileNoOtherReplicaIsBetter(t *testing.T) {
 		m.expect("while most voters are known to have no leader", Searching)
 		m.live(10*tick, Situation{}, 0, false)
 		m.expect("once that news is old", Partitioned)
+	})
+}
+
+func TestAStartingMemberIsNotCutOffWhileItWaitsForAnAbsentVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		judge := New(Options{Interval: tick, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()})
+		m := NewMonitor(MonitorOptions{
+			Judge: judge, Routes: route.NewTable(), Renewals: route.NewLane(nil), ElectionTimeout: time.Second,
+			CommitTime: func() time.Duration { return 0 }, Distrust: func() Reason { return Healthy },
+		})
+		go m.Run(t.Context())
+		time.Sleep(5 * tick)
+		early := m.Verdict().Reason
+		time.Sleep(2 * tick)
+		if late := m.Verdict().Reason; early != Searching || late != Partitioned {
+			t.Errorf("it is %v, and later %v", early, late)
+		}
 	})
 }

@@ -83,11 +83,16 @@ func (e *elections) hurry(gone uint64, delay time.Duration) {
 	}
 	// A turn lasts until its request for votes has arrived, which is a round trip and a half.
 	stagger := campaignStagger + 2*n.Routes.Distance()
+	// Others may give the leader up later, or start later, and only this voter's log may be able to win.
+	until := time.Now()
+	if gone != raft.None {
+		until = until.Add(n.ElectionTimeout)
+	} else if e.ledTerm == 0 {
+		until = until.Add(2 * n.ElectionTimeout)
+	}
 	n.tasks.Go(func() {
 		pause, leaderless := delay+time.Duration(rank)*stagger, true
-		// Others may give the leader up later, and only this voter's log may be able to win.
-		until := time.Now().Add(n.ElectionTimeout)
-		for round := 0; (round < campaignRounds || gone != raft.None && time.Now().Before(until)) && leaderless && wait.Sleep(n.ctx, pause); round++ {
+		for round := 0; (round < campaignRounds || time.Now().Before(until)) && leaderless && wait.Sleep(n.ctx, pause); round++ {
 			n.drive(func() {
 				status := n.raft.BasicStatus()
 				if leaderless = status.Lead == raft.None && status.GetTerm() == term; leaderless && e.votesAwaitDisks(status) {

@@ -3,6 +3,7 @@ package raftnode
 import (
 	"context"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -64,6 +65,20 @@ func TestASplitVoteIsTriedAgainWithoutWaitingForTheTimeout(t *testing.T) {
 		status := r.raft.BasicStatus()
 		return status.GetTerm() == 2 && status.RaftState == raft.StatePreCandidate
 	})
+}
+
+func TestAVoterThatStartsFirstKeepsStandingForOthersThatStartLater(t *testing.T) {
+	r := newRig(t)
+	for stood, late := 0, time.After(20*time.Second); stood <= campaignRounds; {
+		select {
+		case m := <-r.heard[2]:
+			if m.GetType() == raftpb.MsgPreVote {
+				stood++
+			}
+		case <-late:
+			t.Fatalf("it stood %d times", stood)
+		}
+	}
 }
 
 // link opens a link to the node as a member would, and returns what closes it and waits for the node to notice.
