@@ -42,7 +42,7 @@ type Conn interface {
 	UseToken(token string)
 	// Poll takes in what has arrived, out of turn. A timer calls it before it concludes that an answer has not come.
 	Poll()
-	// Retired reports whether the server has told the client to go away. What is in progress goes on.
+	// Retired reports whether it takes no more calls: it has broken, or the server has told the client to go away.
 	Retired() bool
 	// Close fails whatever is in progress.
 	Close()

@@ -133,7 +133,7 @@ func (c *leanConn) UseToken(token string) {
 func (c *leanConn) Poll() { c.read(time.Now()) }
 
 // Retired implements Conn.
-func (c *leanConn) Retired() bool { return c.retired }
+func (c *leanConn) Retired() bool { return c.retired || c.err != nil }
 
 // Close implements Conn.
 func (c *leanConn) Close() { c.fail(errors.New("closed by the client")) }

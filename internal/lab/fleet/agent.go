@@ -152,7 +152,7 @@ func (a *agent) connected(l *link) {
 	a.resume("")
 }
 
-// lose replaces a connection whose keep-alive stream has ended.
+// lose follows the end of a keep-alive stream. As in clientv3, a connection that is still good gets another.
 func (a *agent) lose(l *link, err error) {
 	if a.link != l {
 		return
@@ -160,6 +160,17 @@ func (a *agent) lose(l *link, err error) {
 	s := a.shard
 	a.setLink(nil)
 	s.obstacle = err
+	if !l.Retired() {
+		s.loop.After(resendAfter, func() {
+			if l.Retired() {
+				s.loop.After(client.CallTimeout, l.Close)
+				a.connect(resendAfter)
+			} else if a.link == nil {
+				a.connected(l)
+			}
+		})
+		return
+	}
 	s.loop.After(client.CallTimeout, l.Close) // calls on it may still succeed
 	pause := resendAfter
 	if client.Silent(err) { // all of a replica's agents notice together, and one thread could not dial for them at once

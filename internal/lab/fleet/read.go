@@ -86,7 +86,7 @@ func (s *reader) retryStranded() {
 			s.loop.After(clientBackoff, s.retryStranded)
 			return
 		}
-		s.refused(r, errNoConnection)
+		s.whenFree(func() { s.refused(r, errNoConnection) })
 	}
 	s.stranded = nil
 }
