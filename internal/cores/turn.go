@@ -16,6 +16,8 @@ const (
 	// CatchUp is upkeep that must outrun the cluster's writes. Once it has gone on for pursuitTime,
 	// it no longer gives way, if the process has leastForPursuit processors.
 	CatchUp
+	// Applying is CatchUp that reads wait for, so with those processors it never gives way.
+	Applying
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 var ranks = [...]struct{ leastTurn, longestRest time.Duration }{
 	Deferrable: {500 * time.Microsecond, 200 * time.Millisecond},
 	Upkeep:     {4 * time.Millisecond, 30 * time.Millisecond},
+	Applying:   {4 * time.Millisecond, 30 * time.Millisecond},
 	CatchUp:    {4 * time.Millisecond, 30 * time.Millisecond},
 }
 
@@ -84,8 +87,11 @@ func (t *Turn) Stride() {
 }
 
 func (t *Turn) pursues(now time.Time) bool {
-	return t.Rank == CatchUp && now.Sub(t.began) > pursuitTime && Most() >= leastForPursuit
+	return (t.Rank == Applying || t.Rank == CatchUp && now.Sub(t.began) > pursuitTime) && Several()
 }
+
+// Several reports whether requests still have a processor beside work that does not give way.
+func Several() bool { return Most() >= leastForPursuit }
 
 func (r Rank) turnAfter(waited time.Duration) time.Duration {
 	return min(max(waited/fairShare, ranks[r].leastTurn), longestTurn)

@@ -101,6 +101,7 @@ func TestCatchingUpStopsGivingWayOnceItHasLasted(t *testing.T) {
 	}{
 		{CatchUp, 3, 2 * pursuitTime, true}, {CatchUp, 3, pursuitTime / 2, false},
 		{CatchUp, 2, 2 * pursuitTime, false}, {Upkeep, 3, 2 * pursuitTime, false},
+		{Applying, 3, 0, true}, {Applying, 2, 2 * pursuitTime, false},
 	} {
 		runtime.GOMAXPROCS(c.processors)
 		synctest.Test(t, func(t *testing.T) {

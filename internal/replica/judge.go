@@ -16,7 +16,7 @@ func newJudge(c Config, disk *store.Store, routes *route.Table) *health.Judge {
 	return health.New(health.Options{
 		Work: func() health.Work {
 			return health.Work{
-				Flusher:   disk.Backend.FlusherProgress(),
+				Flusher: disk.Backend.FlusherProgress(), Cold: disk.Backend.DiskBound(),
 				Committed: disk.Log.HardState().GetCommit(), Applied: disk.Applier.Applied(),
 			}
 		},

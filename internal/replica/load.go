@@ -15,6 +15,8 @@ type readLoad struct{ *Replica }
 
 func (r readLoad) Congested() bool { return r.congested(health.LateRounds) }
 
+func (r readLoad) PeersCold() bool { return r.health.Summary().Cold }
+
 func (r readLoad) NoteDelay(delay time.Duration) {
 	r.throttle.Note(admit.AfterIndex, delay, time.Now())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -58,6 +59,9 @@ func mergeResident(ctx context.Context) error {
 		for at := (m.StartAddr + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.EndAddr; at += hugePage {
 			if _, _, errno := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 || bytes.IndexByte(resident, 0) >= 0 {
 				continue
+			}
+			if cores.Pressed() {
+				return nil
 			}
 			began := time.Now()
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, at, hugePage, unix.MADV_COLLAPSE); errors.Is(errno, unix.ENOMEM) {

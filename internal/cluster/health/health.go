@@ -48,6 +48,8 @@ const (
 type Work struct {
 	Flusher            wait.Progress
 	Applied, Committed uint64
+	// Cold is set while lookups wait for the disk, as after a reboot.
+	Cold bool
 }
 
 // Options configures a Judge.
@@ -169,7 +171,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	j.agePeers(v.at)
 
 	applying := j.applying(work.Applied, before.Applying+served)
-	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Applying: applying, Vitals: Vitals{
+	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Cold: work.Cold, Applying: applying, Vitals: Vitals{
 		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
 		Following: s.InTouch && !s.Fetching && work.Applied >= j.floor(v.at, 0),
 		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), max(j.meters[Applier].pace(), applying)},
@@ -271,7 +273,7 @@ func (j *Judge) summarize(s Situation, own *findings, voters panel) (sum Summary
 		return j.upstream
 	}
 	sum.Pace, _ = voters.quickest()
-	sum.SyncTime = voters.syncTime()
+	sum.SyncTime, sum.Cold = voters.syncTime(), voters.cold()
 	leader := j.Leader()
 	sum.LeaderLate = leader == s.Self && own.Late[LateRenewals] || j.find(leader).Late[LateRenewals]
 	for d := range delays {

@@ -415,3 +415,15 @@ func TestVotersThatFetchTogetherTakeDifferentDonors(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVotersAreColdUntilAFitOneIsWarm(t *testing.T) {
+	cold := Report{Cold: true, Fit: true}
+	for i, c := range []struct {
+		reports []Report
+		want    bool
+	}{{[]Report{cold}, false}, {[]Report{cold, cold}, true}, {[]Report{cold, cold, {}}, true}, {[]Report{cold, cold, {Fit: true}}, false}} {
+		if got := (panel{reports: c.reports, majority: 2}).cold(); got != c.want {
+			t.Errorf("case %d: cold is %t", i, got)
+		}
+	}
+}

@@ -42,6 +42,7 @@ type Report struct {
 	// Fit is set by a member that is following, and has had no stalled part for a while. One that is leaving tells the others that it is not.
 	Fit  bool
 	Late Delays
+	Cold bool // see Work
 	// Applying is how long the entry after Applied has been running, here or at a peer that began it sooner.
 	// It is not sent: peers work it out from Pace.
 	Applying time.Duration
@@ -73,6 +74,8 @@ type Summary struct {
 	Late     [delays]Extent `json:",omitzero"`
 	// LeaderLate is set while the leader's own renewals are late. All others pass through it.
 	LeaderLate bool `json:",omitzero"`
+	// Cold is set while most voters' files are not in memory, and no fit voter's is.
+	Cold bool `json:",omitzero"`
 }
 
 // A Delay is a kind of work that can be late. A voter that is late alone should send

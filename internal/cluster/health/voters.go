@@ -90,6 +90,11 @@ func (v panel) canElect() bool {
 	return v.count(func(r Report) bool { return r.Stalled != Log }) >= v.majority
 }
 
+// cold is [Summary.Cold].
+func (v panel) cold() bool {
+	return v.count(func(r Report) bool { return r.Cold }) >= v.majority && v.count(func(r Report) bool { return r.Fit && !r.Cold }) == 0
+}
+
 // extent returns how far a delay has spread. A learner's counts only towards AtSome.
 func (v panel) extent(d Delay, atAnyMember bool) Extent {
 	switch {

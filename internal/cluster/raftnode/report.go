@@ -48,6 +48,8 @@ type report struct {
 	CanElect bool
 	// TimedWait is set if it would give a waiver by itself, after UnprovenWait.
 	TimedWait bool
+	// Cold is set while its file is not in memory.
+	Cold bool
 }
 
 func (r report) frame() []byte {
@@ -77,7 +79,7 @@ func (rp *reporter) report() report {
 		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
-		TimedWait: n.UnprovenWait > 0,
+		TimedWait: n.UnprovenWait > 0, Cold: own.Cold,
 	}
 }
 
@@ -100,7 +102,7 @@ func (rp *reporter) hear(from uint64, r report) {
 	address, _ := n.links.address(from)
 	address.Member = from
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
-		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Place: n.Health.PlaceOf(from),
+		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Cold: r.Cold, Place: n.Health.PlaceOf(from),
 	})
 	n.prover.hear(from, r)
 	rp.learnCommit(from, r)

@@ -19,7 +19,12 @@ type coldReads struct {
 	// overdue counts the lookups that nobody waits for any more. No other starts
 	// meanwhile: it would be late too, and the disk's queue would never clear.
 	overdue atomic.Int32
+	// quick is set if the last lookups took under quickLookup each. Reads then try memory first, which
+	// also sets the disk going for all that miss. A slower disk could not work that off.
+	quick atomic.Bool
 }
+
+const quickLookup = 2 * time.Millisecond
 
 // await returns the reads that lookUp has not answered by the deadline, or at all. Its later answers are dropped.
 func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]KeyRead)) (late []KeyRead) {
@@ -31,12 +36,14 @@ func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]Key
 		stakes[i].read, offered[i] = read, &stakes[i]
 		stakes[i].credential, stakes[i].request = read.Request()
 	}
+	began := time.Now()
 	c.run(deadline, func() { lookUp(offered) })
 	for i := range stakes {
 		if stakes[i].claim() {
 			late = append(late, reads[i])
 		}
 	}
+	c.quick.Store(len(late) == 0 && time.Since(began) < time.Duration(len(reads))*quickLookup)
 	return late
 }
 

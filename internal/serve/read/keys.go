@@ -137,7 +137,7 @@ func (k *keyReads) refuse(why error) {
 // lookUp answers what is in memory first. For the rest it does not wait past the deadline for a slow disk.
 func (k *keyReads) lookUp(_ context.Context, deadline time.Time) {
 	file := &k.reader.file
-	onDisk := file.cold() || k.answerFromMemory()
+	onDisk := file.cold() && !k.reader.coldReads.quick.Load() || k.answerFromMemory()
 	switch {
 	case len(k.reads) == 0:
 	case onDisk:

@@ -48,6 +48,7 @@ func testNetwork(t *testing.T) *peer.Network {
 type calm struct{}
 
 func (calm) NoteRound(time.Duration, bool)        {}
+func (calm) PeersCold() bool                      { return false }
 func (calm) Congested() bool                      { return false }
 func (calm) NoteDelay(time.Duration)              {}
 func (calm) SocketDelay() time.Duration           { return 0 }

@@ -70,6 +70,8 @@ type Load interface {
 	NoteDelay(time.Duration)
 	// Congested reports whether most voters find their rounds late.
 	Congested() bool
+	// PeersCold reports whether a read that was passed on would wait for a disk there too.
+	PeersCold() bool
 	// SocketDelay returns how long the reads that are taken now may have waited in their sockets.
 	SocketDelay() time.Duration
 	// Absence returns how much of that they may have waited for a connection that was greeted late.

@@ -18,7 +18,7 @@ type Round struct {
 	// Here is set if this replica's file holds Index.
 	Here bool
 	Err  error
-	// cold is set if the file is not in memory, so that a peer would be quicker.
+	// cold is set if the file is not in memory, and a peer would be quicker.
 	cold bool
 	// outside is set for reads that a partial file cannot answer.
 	outside bool
@@ -122,7 +122,7 @@ func (r *Reader) answerWaiters(round Round, waiters []waiter) {
 	patience := round.limits.applyPatience(indexed.Sub(round.opened))
 	if round.Here = round.Err == nil && !round.outside && r.file.reach(r.life, round.Index, patience); round.Here {
 		r.present.found.Store(true)
-		round.cold = r.file.cold()
+		round.cold = r.file.cold() && !r.load.PeersCold()
 	}
 	for _, w := range waiting {
 		w.outcome <- round

@@ -96,7 +96,7 @@ type Applier struct {
 
 // New returns an Applier that continues from what the backend holds.
 func New(b *backend.Handle, noteVersion func(backend.Reader) error) *Applier {
-	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.CatchUp}}
+	a := &Applier{backend: b, noteVersion: noteVersion, swaps: make(chan swap), wake: wait.NewSignal(), turn: cores.Turn{Rank: cores.Applying}}
 	a.ahead.backend, a.recorder.Pin = b, b.Pin
 	a.skipTo(a.mark())
 	return a
@@ -229,7 +229,7 @@ func (a *Applier) applyNext(ctx context.Context, observer Observer) error {
 	}
 	a.pop()
 	if t.done(t.members); a.oldest() == nil { // done brings more of a backlog
-		a.turn = cores.Turn{Rank: cores.CatchUp}
+		a.turn = cores.Turn{Rank: cores.Applying}
 	}
 	return nil
 }

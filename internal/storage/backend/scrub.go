@@ -20,7 +20,11 @@ const scrubStep = 8 << 20
 func (g *generation) scrub() {
 	h, warming, began := g.handle, &g.file.device.warming, time.Now()
 	var at btree.Scrub
-	for turn := (cores.Turn{Rank: cores.Deferrable}); warming.Load() || wait.Sleep(g.life, h.limits.scrubEvery); turn.Stride() {
+	for turn := (cores.Turn{Rank: cores.Deferrable}); warming.Load() || wait.Sleep(g.life, h.limits.scrubEvery); {
+		// Requests are slow until the file is in memory, so giving way to them would only prolong that.
+		if !warming.Load() || !h.DiskBound() || !cores.Several() {
+			turn.Stride()
+		}
 		ended, err := g.scrubOnce(&at)
 		if err != nil || g.ended() {
 			return
