@@ -1,7 +1,7 @@
 package etcd
 
 // etcd gives a watcher that is behind 1,000 revisions every 100 ms. For each such pass it reads all that the watcher
-// has missed, and its writes wait meanwhile. So one watcher never catches up with a busy etcd, and slows it for good.
+// has missed, and its writes wait meanwhile. So one watcher gains little on a busy etcd, and slows it all the while.
 // Here one starts at the present, and the gap before it is cut into slices, whose watchers share a pass.
 
 import (
