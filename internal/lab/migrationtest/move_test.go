@@ -75,6 +75,9 @@ func (m *move) client(c *cluster.Cluster, login ...string) *clientv3.Client {
 	config := clientv3.Config{Endpoints: c.Endpoints(), TLS: c.ClientTLS(), Context: m.ctx}
 	if len(login) > 0 {
 		config.Username, config.Password = login[0], login[1]
+		if c != m.ours { // a member of etcd can refuse a token that another has just given, which ends a watch
+			config.Endpoints = config.Endpoints[:1]
+		}
 	}
 	return clustertest.Client(m.t, config)
 }
