@@ -28,10 +28,18 @@ type elections struct {
 	node *Node
 	// ledTerm is the last term in which a leader was seen.
 	ledTerm uint64
+	// startTerm is the one in which this node started.
+	startTerm uint64
 	// chosenTerm is the last term in which this node has stood.
 	chosenTerm uint64
 	// refusedTerm is the last term in which this node was refused a vote.
 	refusedTerm uint64
+}
+
+// start has a node that has just started stand in its turn, in case all have.
+func (e *elections) start() {
+	e.startTerm = e.node.raft.BasicStatus().GetTerm()
+	e.hurry(raft.None, campaignDelay)
 }
 
 // peerHungUp starts an election early if the leader's process has ended. If it
@@ -55,7 +63,7 @@ func (e *elections) leaderGone(id uint64) {
 // they hear of their refusals together. After a few terms raft's own timer takes over.
 func (e *elections) voteRefused(term uint64) {
 	n := e.node
-	if term == n.raft.BasicStatus().GetTerm() && term > e.refusedTerm && ElectionsBetween(e.ledTerm, term) <= campaignRounds {
+	if term == n.raft.BasicStatus().GetTerm() && term > e.refusedTerm && ElectionsBetween(max(e.ledTerm, e.startTerm), term) <= campaignRounds {
 		e.refusedTerm = term
 		// On slow disks a refusal comes a whole sync before the votes, and before the news that they are being synced.
 		e.hurry(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), syncNewsBeats*n.HeartbeatInterval))

@@ -67,6 +67,16 @@ func TestASplitVoteIsTriedAgainWithoutWaitingForTheTimeout(t *testing.T) {
 	})
 }
 
+func TestASplitVoteAfterAStartInALateTermIsTriedAgainToo(t *testing.T) {
+	const term = 10
+	r := newRig(t)
+	r.hear(raftpb.MsgVoteResp, 2, term, &raftpb.Message{Reject: new(true)})
+	r.drive(r.elections.start)
+	r.hear(raftpb.MsgVoteResp, 2, term+1, &raftpb.Message{Reject: new(true)})
+	r.sync()
+	r.await(func() bool { return r.raft.BasicStatus().RaftState == raft.StatePreCandidate })
+}
+
 func TestAVoterThatStartsFirstKeepsStandingForOthersThatStartLater(t *testing.T) {
 	r := newRig(t)
 	for stood, late := 0, time.After(20*time.Second); stood <= campaignRounds; {
