@@ -28,6 +28,7 @@ type commandLine struct {
 	Drain    drainCommand    `cmd:"" help:"Move the lead and the clients off a replica, and wait until it is safe to stop."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
+	Revert   revertCommand   `cmd:"" help:"Put keys back as they were, and keep later writes."`
 	Migrate  migrateCommand  `cmd:"" help:"Watch a new cluster follow a running etcd, and have it take over."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Resume   resumeCommand   `cmd:"" help:"Let a bare majority go on, when it waits for another voter after a reboot."`

@@ -65,6 +65,11 @@ func (c rootLogin) with(ctx context.Context, endpoints []string, calls func(*grp
 		defer client.Close()
 		err = calls(client.ActiveConnection())
 	}
+	return forOperator(err)
+}
+
+// forOperator words the error of a call.
+func forOperator(err error) error {
 	switch {
 	case err == nil:
 		return nil

@@ -9,5 +9,7 @@ import (
 type adminService struct{ *server }
 
 func (s adminService) register(registrar *rpc.Server) {
-	registrar.RegisterService(admin.Service(), s)
+	registrar.RegisterService(admin.Service(
+		admin.RevisionAt.Handle(s.revisionAt),
+	), s)
 }

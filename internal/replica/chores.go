@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
@@ -37,9 +38,18 @@ func (r *Replica) wireUpkeep() {
 	metric.In(c.Metrics).GaugeFunc("swapline_kept_directories", "Directories under kept/, which only an operator may delete.",
 		func() float64 { return float64(len(r.store.Dir.Kept())) })
 	r.upgrade = upkeep.NewUpgrade(self, r.Survey, c.HoldVersion)
+	r.Times.Store = r.store
+	r.Times.InTouch = func() bool { return r.node != nil && r.health.Following() }
+	r.Times.AskOthers = func(ctx context.Context, take func(time.Time, []byte)) {
+		for _, a := range r.askOthers(ctx, peer.CallTimeline) {
+			if a.err == nil {
+				take(a.at, a.reply)
+			}
+		}
+	}
 	r.chores = []chore{
 		r.publish, r.upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
-		self.NameStore,
+		self.NameStore, r.Times.Tend,
 	}
 	if len(c.Follow) > 0 && !r.Partial() { // the list is of disks that a store could be restored from
 		commit := func(ctx context.Context, command state.Command) state.Result { return r.writes.Commit(ctx, command) }

@@ -31,6 +31,7 @@ func (r *Replica) servePeers() {
 		peer.CallHoldersQueue:  r.holders.serve,
 		peer.CallBranch:        r.census.ServeBranch,
 		peer.CallCensus:        r.census.Serve,
+		peer.CallTimeline:      r.Times.Serve,
 		peer.CallReport:        r.serveReport,
 		peer.CallExposure:      r.serveExposure,
 		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),

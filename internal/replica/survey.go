@@ -47,6 +47,7 @@ type answer struct {
 	from  state.Member
 	reply []byte
 	err   error
+	at    time.Time
 }
 
 // askOthers makes the same call to all the other members that this replica knows of.
@@ -55,7 +56,10 @@ func (r *Replica) askOthers(ctx context.Context, method peer.Method) (answers []
 	for _, m := range r.otherMembers() {
 		a := &answer{from: m}
 		answers = append(answers, a)
-		calls.Go(func() { a.reply, a.err = r.askMember(ctx, m, method, nil) })
+		calls.Go(func() {
+			a.reply, a.err = r.askMember(ctx, m, method, nil)
+			a.at = time.Now()
+		})
 	}
 	calls.Wait()
 	return answers

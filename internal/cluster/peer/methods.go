@@ -37,6 +37,7 @@ const (
 	CallEtcd          Method = 181 // have etcd carry out this request; only in a migration, as are the next two
 	CallEtcdIndex     Method = 182 // at which index do you have all that etcd has?
 	CallMigrate       Method = 183 // carry out this order of an operator's
+	CallTimeline      Method = 193 // which revision did you see at what time?
 )
 
 // urgent calls have a connection of their own, so that on a full link they never queue behind writes.

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/revert"
+)
+
+type revertCommand struct {
+	rootClient
+	Prefix     string  `xor:"keys" help:"Put back the keys that start with this."`
+	Everything bool    `xor:"keys" help:"Put back every key."`
+	To         string  `required:"" placeholder:"WHEN" help:"How long ago (10m), a time (2027-01-06T15:04:05Z) or a revision (1234)."`
+	Seen       *string `placeholder:"WHEN" help:"Leave alone the keys that have changed after this (default: now)."`
+	Yes        bool    `help:"Write the changes. Without it, they are only shown."`
+}
+
+var (
+	actionNames = map[revert.Action]string{revert.Restore: "restore", revert.Recreate: "recreate", revert.Delete: "delete"}
+	skipReasons = map[revert.Skip]string{
+		revert.ChangedMeanwhile: "it changed meanwhile", revert.LeaseEnded: "its lease has ended", revert.TooLarge: "it is over --max-request-bytes",
+		revert.OverQuota: "its prefix is at its quota",
+	}
+)
+
+// parseWhen returns a revision, or else a moment.
+func parseWhen(text string) (int64, admin.Moment, error) {
+	if revision, err := strconv.ParseInt(text, 10, 64); err == nil && revision > 0 {
+		return revision, admin.Moment{}, nil
+	}
+	if ago, err := time.ParseDuration(text); err == nil && ago > 0 {
+		return 0, admin.Moment{Ago: ago}, nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04"} {
+		if at, err := time.ParseInLocation(layout, text, time.Local); err == nil && !at.IsZero() {
+			return 0, admin.Moment{Time: at}, nil
+		}
+	}
+	return 0, admin.Moment{}, fmt.Errorf("%q is not a duration such as 10m, a time such as 2027-01-06T15:04:05Z, or a revision", text)
+}
+
+// revisionAt returns the revision that a flag's text stands for.
+func (c *revertCommand) revisionAt(ctx context.Context, text string) (int64, error) {
+	revision, moment, err := parseWhen(text)
+	if err != nil || revision != 0 {
+		return revision, err
+	}
+	found, err := ask(ctx, c.rootClient, admin.RevisionAt, moment)
+	if err == nil {
+		fmt.Printf("At %s the store had revision %d.\n", found.Time.Local().Format(time.RFC3339), found.Revision)
+	}
+	return found.Revision, err
+}
+
+func (c *revertCommand) Run(ctx context.Context) (err error) {
+	if c.Prefix == "" && !c.Everything {
+		return errors.New("give a --prefix that is not empty, or --everything")
+	}
+	plan := revert.Plan{Prefix: []byte(c.Prefix), Write: c.Yes}
+	if plan.To, err = c.revisionAt(ctx, c.To); err != nil {
+		return fmt.Errorf("--to: %w", err)
+	}
+	if c.Seen != nil {
+		if plan.Seen, err = c.revisionAt(ctx, *c.Seen); err != nil {
+			return fmt.Errorf("--seen: %w", err)
+		}
+	}
+
+	// The client outlasts --timeout, which is only for its login and the first answer.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	overdue := time.AfterFunc(c.Timeout, cancel)
+	client, err := c.connect(ctx, c.Endpoints)
+	if err == nil {
+		defer client.Close()
+		plan.Present, err = revert.Present(ctx, client.ActiveConnection(), plan.Prefix)
+	}
+	switch plan.Seen = cmp.Or(plan.Seen, plan.Present); {
+	case !overdue.Stop():
+		return fmt.Errorf("no replica answered at --endpoints within %v", c.Timeout)
+	case err != nil:
+		return forOperator(err)
+	case plan.To > plan.Present:
+		return fmt.Errorf("--to %d is still to come: the store is at revision %d", plan.To, plan.Present)
+	case plan.Seen < plan.To || plan.Seen > plan.Present:
+		return fmt.Errorf("--seen must be from %d to %d", plan.To, plan.Present)
+	}
+	return forOperator(runRevert(ctx, client.ActiveConnection(), plan))
+}
+
+// runRevert prints a line for each key, and then what to do next.
+func runRevert(ctx context.Context, conn grpc.ClientConnInterface, plan revert.Plan) error {
+	var settled atomic.Int64
+	var skipped int64
+	stop := showProgress(ctx, func() string { return fmt.Sprint(settled.Load(), " keys so far") })
+	err := plan.Run(ctx, conn, func(change revert.Change) (err error) {
+		settled.Add(1)
+		if key := admin.Printable(change.Key()); change.Skip == revert.NotSkipped {
+			_, err = fmt.Printf("%-8s  %s\n", actionNames[change.Action()], key)
+		} else {
+			skipped++
+			_, err = fmt.Printf("%-8s  %s  (%s)\n", "skip", key, skipReasons[change.Skip])
+		}
+		return err
+	})
+	stop()
+	switch done, again := settled.Load()-skipped, fmt.Sprintf("--to %d --seen %d --yes", plan.To, plan.Seen); {
+	case err != nil && plan.Write && (done > 0 || !errors.Is(err, revert.ErrCompacted)):
+		fmt.Printf("Stopped, perhaps part-way. To finish, run it again with %s.\n", again)
+	case err != nil:
+	case done+skipped == 0:
+		fmt.Printf("Nothing differs between revisions %d and %d.\n", plan.To, plan.Seen)
+	case plan.Write:
+		fmt.Printf("Put back as at revision %d: %d. Skipped: %d. To undo this, revert --to %d.\n", plan.To, done, skipped, plan.Present)
+	default:
+		fmt.Printf("Would put back: %d. Would skip: %d. To do just this, run it again with %s.\n", done, skipped, again)
+	}
+	return err
+}

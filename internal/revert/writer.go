@@ -1,0 +1,145 @@
+package revert
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// rememberedLeases bounds the cache of which leases are live.
+const rememberedLeases = 1 << 16
+
+// A writer undoes changes, on any number of goroutines.
+type writer struct {
+	kv     pb.KVClient
+	leases pb.LeaseClient
+
+	mu   sync.Mutex
+	live map[int64]bool
+}
+
+func newWriter(conn grpc.ClientConnInterface) *writer {
+	return &writer{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), live: map[int64]bool{}}
+}
+
+// settle marks the changes that must be skipped and, with write, undoes the rest.
+func (w *writer) settle(ctx context.Context, changes []Change, write bool) error {
+	var due []*Change
+	for i := range changes {
+		c := &changes[i]
+		switch live, err := w.isLive(ctx, c.Old.GetLease()); {
+		case err != nil:
+			return err
+		case !live:
+			c.Skip = LeaseEnded
+		case write && c.Skip == NotSkipped:
+			due = append(due, c)
+		}
+	}
+	return w.undo(ctx, due)
+}
+
+func (w *writer) isLive(ctx context.Context, lease int64) (bool, error) {
+	w.mu.Lock()
+	live, known := w.live[lease]
+	w.mu.Unlock()
+	if known || lease == 0 {
+		return live || lease == 0, nil
+	}
+	reply, err := call(ctx, w.leases.LeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: lease})
+	if err != nil {
+		return false, err
+	}
+	w.remember(lease, reply.TTL >= 0)
+	return reply.TTL >= 0, nil
+}
+
+func (w *writer) remember(lease int64, live bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.live) >= rememberedLeases {
+		clear(w.live)
+	}
+	w.live[lease] = live
+}
+
+// undo writes one transaction, in which each key has a condition of its own. If one
+// key or the size fails it all, as when a lease has just ended, it is done in halves.
+func (w *writer) undo(ctx context.Context, changes []*Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	txn := new(pb.TxnRequest)
+	for _, c := range changes {
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: c.undoing()}})
+	}
+	if len(changes) == 1 {
+		txn = changes[0].undoing() // which passes the lowest --max-txn-ops
+	}
+	reply, err := call(ctx, w.kv.Txn, txn)
+	noLease := errors.Is(err, rpctypes.ErrGRPCLeaseNotFound)
+	tooLarge := errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCTooManyOps) ||
+		status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than")
+	overQuota := exceeds(err, "quota")
+	switch half := len(changes) / 2; {
+	case (noLease || tooLarge || overQuota) && half > 0:
+		if err := w.undo(ctx, changes[:half]); err != nil {
+			return err
+		}
+		return w.undo(ctx, changes[half:])
+	case noLease:
+		changes[0].Skip = LeaseEnded
+		w.remember(changes[0].Old.Lease, false)
+	case overQuota:
+		changes[0].Skip = OverQuota
+	case tooLarge:
+		changes[0].Skip = TooLarge
+	case err != nil:
+		return err
+	case len(changes) == 1:
+		return w.explain(ctx, changes[0], reply)
+	case len(reply.Responses) != len(changes):
+		return errors.New("the server's reply does not match the transaction")
+	default:
+		for i, c := range changes {
+			if err := w.explain(ctx, c, reply.Responses[i].GetResponseTxn()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// explain looks at a key whose condition failed. It may be as wanted already,
+// after a try whose reply was lost or an earlier run of the same plan.
+func (w *writer) explain(ctx context.Context, c *Change, outcome *pb.TxnResponse) error {
+	if outcome.GetSucceeded() {
+		return nil
+	}
+	reply, err := call(ctx, w.kv.Range, &pb.RangeRequest{Key: c.Key()})
+	var now *mvccpb.KeyValue
+	if len(reply.GetKvs()) > 0 {
+		now = reply.Kvs[0]
+	}
+	if !same(c.Old, now) {
+		c.Skip = ChangedMeanwhile
+	}
+	return err
+}
+
+func (c *Change) undoing() *pb.TxnRequest {
+	unchanged := &pb.Compare{Key: c.Key(), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.Seen.GetModRevision()}}
+	op := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: c.Key()}}}
+	if c.Old != nil {
+		op.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: c.Key(), Value: c.Old.Value, Lease: c.Old.Lease}}
+	}
+	return &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{op}}
+}

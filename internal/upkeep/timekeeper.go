@@ -1,0 +1,51 @@
+package upkeep
+
+import (
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/store"
+)
+
+// A Timekeeper keeps a member's [Timeline], and consults the other members'.
+type Timekeeper struct {
+	Store *store.Store
+	// InTouch reports whether this replica is a member that keeps up with a leader.
+	InTouch func() bool
+	// AskOthers has each other member call Serve, and gives take each reply and when it came.
+	AskOthers func(ctx context.Context, take func(at time.Time, reply []byte))
+
+	timeline Timeline
+	// inherited is set once it has asked for the points from before its start. Only Tend uses it.
+	inherited bool
+}
+
+// Tend notes the revision, unless this replica may be behind.
+func (k *Timekeeper) Tend(ctx context.Context) error {
+	if !k.InTouch() || k.Store.Receiver.Progress().Active {
+		return nil
+	}
+	view := k.Store.Backend.Pin()
+	mark := view.Mark() // before the clock is read, so that nothing in it is later than the time
+	view.Release()
+	k.timeline.Note(time.Now(), mark.Revision, mark.Floor)
+	if !k.inherited {
+		k.inherited = true
+		k.AskOthers(ctx, k.timeline.Merge)
+	}
+	return nil
+}
+
+// Serve gives a peer this member's timeline.
+func (k *Timekeeper) Serve(context.Context, []byte) ([]byte, error) {
+	return k.timeline.Encode(time.Now()), nil
+}
+
+// RevisionAt is [Timeline.At] for all that the members know between them.
+func (k *Timekeeper) RevisionAt(ctx context.Context, when time.Time) (seen time.Time, revision int64, _ error) {
+	var all Timeline
+	now := time.Now()
+	all.Merge(now, k.timeline.Encode(now))
+	k.AskOthers(ctx, all.Merge)
+	return all.At(when)
+}
