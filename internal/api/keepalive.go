@@ -14,6 +14,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/lease"
 	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/replica"
@@ -44,6 +45,8 @@ const (
 	shortTTL = 5
 	// absentAfter puts the end of that pause in the middle of the time for which such a holder is sent away.
 	absentAfter = 325 * time.Millisecond
+	// The answer for a longer lease may wait answerLingers times [cores.Linger].
+	answerLingers = 25
 )
 
 // A standing says what a stream's keep-alives take to the log, which has the last word on them.
@@ -66,7 +69,8 @@ type keepAliveStream struct {
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
 
-	gone map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
+	answered bool
+	gone     map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
 }
 
 // A keepAlive is one request.
@@ -90,6 +94,7 @@ func (one *keepAlive) await() {
 
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
+	k.asked.Workers = k.call.Workers()
 	k.asked.Init(func(asked []*keepAlive) {
 		k.endOn(k.answer(asked))
 		var charge int64
@@ -291,7 +296,7 @@ func (k *keepAliveStream) send(answers []*keepAlive) error {
 		k.gone[first.id] = time.Now()
 	}
 	reply := &pb.LeaseKeepAliveResponse{Header: k.header(revision)}
-	return k.call.SendAll(func(yield func(proto.Message) bool) {
+	return k.call.SendAll(k.slack(answers), func(yield func(proto.Message) bool) {
 		for _, one := range answers {
 			if one.ttl > 0 && one.ttl <= cmp.Or(k.shortest.Load(), shortTTL) {
 				k.shortest.Store(one.ttl)
@@ -301,6 +306,15 @@ func (k *keepAliveStream) send(answers []*keepAlive) error {
 			}
 		}
 	})
+}
+
+// slack returns how long answers may wait to share a write. A stream's first is probably awaited by a call.
+func (k *keepAliveStream) slack(answers []*keepAlive) time.Duration {
+	first := !k.answered
+	if k.answered = true; first || slices.ContainsFunc(answers, func(one *keepAlive) bool { return one.ttl <= shortTTL }) {
+		return 0
+	}
+	return answerLingers * cores.Linger()
 }
 
 // settle renews the first keep-alive again, or says why not. It renews the unsettled ones after it too.

@@ -3,12 +3,18 @@
 // goroutine for each would cost more memory than the streams themselves.
 package pump
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/swapline/swapline/internal/workers"
+)
 
 // A Queue hands what is pushed to its drain function: in order, in batches and
 // one batch at a time. It must not be copied after Init.
 type Queue[T any] struct {
-	drain func([]T)
+	// Workers, if set before the first Push, lends the goroutine.
+	Workers *workers.Pool
+	drain   func([]T)
 
 	mu       sync.Mutex
 	finished sync.Cond // signalled after each batch
@@ -27,7 +33,7 @@ func (q *Queue[T]) Push(items ...T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.held == 0 && len(items) > 0 {
-		go q.run()
+		q.start()
 	}
 	q.waiting = append(q.waiting, items...)
 	q.held += len(items)
@@ -45,7 +51,18 @@ func (q *Queue[T]) WaitBelow(n int) {
 // Wait returns once everything has been drained.
 func (q *Queue[T]) Wait() { q.WaitBelow(1) }
 
-func (q *Queue[T]) run() {
+func (q *Queue[T]) start() {
+	if d := (*draining[T])(q); q.Workers != nil {
+		q.Workers.Start(d)
+	} else {
+		go d.Run()
+	}
+}
+
+// draining is the task of emptying a queue.
+type draining[T any] Queue[T]
+
+func (q *draining[T]) Run() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for q.held > 0 {

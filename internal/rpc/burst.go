@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"iter"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/workers"
 )
 
 // burstSize is how much of a burst is sent at a time. A client that stops reading leaves little more than that queued.
@@ -18,13 +20,17 @@ func (s *Stream) HasMessage() bool {
 	return !s.ended && hasMessage(s.input)
 }
 
+// Workers returns the goroutines on which the server runs its handlers.
+func (s *Stream) Workers() *workers.Pool { return s.conn.server.workers }
+
 // SendAll is SendMsg for many small messages, which share frames and writes.
 // Each is encoded before the next is asked for, so they may be one value that changes.
-func (s *Stream) SendAll(messages iter.Seq[proto.Message]) error {
+// They may wait as long as slack, to leave with something else that the connection sends.
+func (s *Stream) SendAll(slack time.Duration, messages iter.Seq[proto.Message]) error {
 	b, count := newBuffer(), 0
 	for message := range messages {
 		if len(b.bytes) >= burstSize {
-			if err := s.awaitAndSend(b, count); err != nil {
+			if err := s.awaitAndSend(b, count, slack); err != nil {
 				return err
 			}
 			b, count = newBuffer(), 0
@@ -39,5 +45,5 @@ func (s *Stream) SendAll(messages iter.Seq[proto.Message]) error {
 		b.release()
 		return nil
 	}
-	return s.awaitAndSend(b, count)
+	return s.awaitAndSend(b, count, slack)
 }

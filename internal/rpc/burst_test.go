@@ -13,7 +13,7 @@ func TestBurstArrivesWholeAndInOrder(t *testing.T) {
 	for _, count := range []int{0, 1, 50_000} {
 		client := start(t, setup{service: service{duplex: func(stream duplexStream) error {
 			reply := &testpb.StreamingOutputCallResponse{Payload: &testpb.Payload{}}
-			return StreamOf(stream.Context()).SendAll(func(yield func(proto.Message) bool) {
+			return StreamOf(stream.Context()).SendAll(0, func(yield func(proto.Message) bool) {
 				for i := range count {
 					if reply.Payload.Body = make([]byte, i%101); !yield(reply) {
 						return

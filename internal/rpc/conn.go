@@ -75,6 +75,7 @@ type conn struct {
 	inTurn       bool // the poller will flush when its turn ends
 	flushDue     bool // a worker, or whoever holds a reply, will flush
 	lastWrite    time.Time
+	ride         ride
 	ping         pingState
 
 	// Memory.
@@ -121,7 +122,7 @@ var ourSettings = func() (payload []byte) {
 // unlock sends or schedules whatever was written under the lock, settles the
 // connection's account with the budget, and releases mu.
 func (c *conn) unlock() {
-	if c.out != nil && !c.inTurn && !c.flushDue {
+	if c.out != nil && !c.inTurn && !c.flushDue && !c.ride.waiting {
 		c.flushNowOrSoon()
 	}
 	if !c.inTurn && !c.flushDue {

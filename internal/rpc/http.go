@@ -178,7 +178,7 @@ func (p *plainCall) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, writeSize) {
 		b := newBuffer()
 		b.bytes = append(b.bytes, piece...)
-		if err := p.stream.awaitAndSend(b, 1); err != nil {
+		if err := p.stream.awaitAndSend(b, 1, 0); err != nil {
 			return written, err
 		}
 		written += len(piece)

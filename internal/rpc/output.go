@@ -34,7 +34,7 @@ func (c *conn) writeFrame(kind http2.FrameType, flags http2.Flags, stream uint32
 	if c.phase >= closing {
 		return
 	}
-	if c.out == nil {
+	if c.ride.waiting = false; c.out == nil {
 		c.out = newBuffer()
 	}
 	n := len(payload)
@@ -135,7 +135,7 @@ func (c *conn) flush() {
 	}
 	c.sock.retry()
 	for written := 0; written < turnSize; {
-		if c.fill(); c.out == nil {
+		if c.fill(); c.out == nil || c.ride.waiting {
 			break
 		}
 		written += len(c.out.bytes)

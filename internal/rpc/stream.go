@@ -131,14 +131,20 @@ func (s *Stream) SendMsg(message any) error {
 		s.End(err)
 		return err
 	}
-	return s.awaitAndSend(b, 1)
+	return s.awaitAndSend(b, 1, 0)
 }
 
-func (s *Stream) awaitAndSend(b *buffer, messages int) error {
-	s.conn.mu.Lock()
-	defer s.conn.unlock()
+func (s *Stream) awaitAndSend(b *buffer, messages int, slack time.Duration) error {
+	c := s.conn
+	c.mu.Lock()
+	defer c.unlock()
 	s.awaitSent()
-	return s.send(b, messages)
+	rides, first := c.mayRide(slack), c.out == nil
+	err := s.send(b, messages)
+	if c.ride.others = slack == 0; rides && err == nil {
+		c.awaitRide(slack, first)
+	}
+	return err
 }
 
 // send needs conn.mu, and takes over b.
@@ -153,6 +159,7 @@ func (s *Stream) send(b *buffer, messages int) error {
 		b.release()
 		return s.endError()
 	}
+	c.ride.others = true
 	c.tally.countSent(s.method, messages, len(b.bytes)-messages*prefixSize)
 	s.write(b)
 	s.settleClaim()
