@@ -3,6 +3,8 @@ package watch
 import (
 	"cmp"
 	"slices"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // indexedAtOnce is the most watchers that are put in an index between two deliveries, which takes a few milliseconds.
@@ -52,7 +54,8 @@ func (c *cohort) merge(other *cohort) *cohort {
 	if whole {
 		c.indexes = append(c.indexes, other.indexes...)
 	}
-	for _, w := range other.members {
+	for i, w := range other.members {
+		memory.PrefetchWhole(other.members[min(i+membersAhead, len(other.members)-1)])
 		if w.next = max(w.next, other.next); whole {
 			c.seat(w)
 		} else {
@@ -71,12 +74,16 @@ func (c *cohort) index() {
 	}
 }
 
-// match appends the groups whose spans hold key.
-func (c *cohort) match(key []byte, groups []*group) []*group {
+func (c *cohort) indexed() []*index {
 	if c.indexes == nil {
 		c.index()
 	}
-	for _, x := range c.indexes {
+	return c.indexes
+}
+
+// match appends the groups whose spans hold key.
+func (c *cohort) match(key []byte, groups []*group) []*group {
+	for _, x := range c.indexed() {
 		groups = x.match(key, groups)
 	}
 	return groups

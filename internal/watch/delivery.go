@@ -28,10 +28,12 @@ type delivery struct {
 	// ahead are the cohorts that join a pass as the events reach their cursors.
 	ahead cohorts
 	// inPlace lets streams keep the excerpt that the events come from.
-	inPlace bool
-	bulky   bool // a feed has much of it
-	offered int  // bytes of excerpts, since events were last handed out
-	paced   bool // the events are a backlog
+	inPlace  bool
+	bulky    bool     // a feed has much of it
+	offered  int      // bytes of excerpts, since events were last handed out
+	early    bool     // it is a preview
+	previews *preview // nil until the last events are handed out
+	paced    bool     // the events are a backlog
 
 	revision int64    // of the latest event
 	matched  []*group // that take it
@@ -90,7 +92,7 @@ func (d *delivery) offer(event state.Event) {
 	d.matched = d.cohort.match(event.Kv.Key, d.matched[:0])
 	takers := d.matched[:0]
 	for _, g := range d.matched {
-		if g.from > d.revision || g.filters(event) {
+		if g.from > d.revision || g.filters(event) || d.early && g.isCrowd() {
 			continue
 		}
 		if takers = append(takers, g); g.feed == nil {
@@ -200,31 +202,61 @@ func (d *delivery) shares(g *group) bool {
 // handOut queues the feeds, which have every event before end, and moves the cohort there.
 func (d *delivery) handOut(end int64) {
 	d.cohort.next = max(d.cohort.next, end)
-	for _, ofCrowds := range [...]bool{false, true} { // the others' responses leave first
-		out := handout{hub: d.hub, through: end - 1, prompt: !ofCrowds}
-		for i, f := range d.feeds {
-			if d.err == nil && f.ofCrowd == ofCrowds {
-				prefetchAfter(d.feeds[i:])
-				out.share(f)
-			}
-		}
-		d.responses, d.streams = d.responses+out.responses, d.streams+len(out.streams)
-		out.send()
-		for i := 0; d.paced && i < len(out.streams); i++ {
-			d.hub.pacer.feed(out.streams[i])
+	out := handout{hub: d.hub, through: end - 1, prompt: true, early: d.early}
+	for i, f := range d.feeds {
+		if d.err == nil && !f.ofCrowd {
+			prefetchAfter(d.feeds[i:])
+			out.share(f, f.group.members)
 		}
 	}
+	d.send(&out)
+	crowds := d.feeds[:0]
 	for _, f := range d.feeds {
-		f.release()
+		if d.err == nil && f.ofCrowd {
+			crowds = append(crowds, f)
+		} else {
+			f.release()
+		}
 	}
+	d.handOutToCrowds(crowds, end)
 	for _, c := range d.chunks {
 		c.release()
 	}
 	d.feeds, d.chunks, d.tapes, d.held, d.offered, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, 0, false
 }
 
+func (d *delivery) handOutToCrowds(feeds []*feed, end int64) {
+	out, left := handout{hub: d.hub, through: end - 1}, sliceWatchers
+	for _, f := range feeds {
+		for past := len(f.group.members); past > 0; { // from the end, since the last member takes the place of one that stalls
+			first := max(past-left, 0)
+			out.share(f, f.group.members[first:past])
+			if past, left = first, left-(past-first); left > 0 {
+				continue
+			}
+			if d.send(&out); d.previews != nil {
+				d.previews.give(d.hub)
+			}
+			out, left = handout{hub: d.hub, through: end - 1}, sliceWatchers
+		}
+	}
+	d.send(&out)
+	for _, f := range feeds {
+		f.release()
+	}
+}
+
+func (d *delivery) send(out *handout) {
+	d.responses, d.streams = d.responses+out.responses, d.streams+len(out.streams)
+	out.send()
+	for i := 0; d.paced && i < len(out.streams); i++ {
+		d.hub.pacer.feed(out.streams[i])
+	}
+}
+
 // finish hands out the rest. After a failure there may be gaps, so every stream ends instead.
 func (d *delivery) finish(end int64) {
+	d.previews = &preview{}
 	if d.handOut(end); d.err != nil {
 		d.hub.opts.Logger.Error("cannot read watch events; ending all watch streams", "error", d.err)
 		for s := range d.hub.streams {

@@ -31,9 +31,14 @@ type run struct {
 
 var spareFeeds = sync.Pool{New: func() any { return new(feed) }}
 
+// isCrowd stays true while the group has a crowd's feed, though its members may stall.
+func (g *group) isCrowd() bool {
+	return len(g.members) >= crowdWatchers || g.feed != nil && g.feed.ofCrowd
+}
+
 func newFeed(g *group) *feed {
 	f := spareFeeds.Get().(*feed)
-	f.group, f.ofCrowd, g.feed = g, len(g.members) >= crowdWatchers, f
+	f.group, f.ofCrowd, g.feed = g, g.isCrowd(), f
 	return f
 }
 

@@ -10,6 +10,7 @@ type handout struct {
 	hub     *Hub
 	through int64 // the feeds' last revision
 	prompt  bool  // they are not those of crowds
+	early   bool  // they are a preview's
 
 	streams   []*Stream // each has a portion
 	stopped   []stop
@@ -33,15 +34,14 @@ type stop struct {
 	revision int64
 }
 
-func (o *handout) share(f *feed) {
+func (o *handout) share(f *feed, members []*watcher) {
 	var p *parcel // the last that was packed
-	members := f.group.members
 	for i, w := range members {
 		if i+membersAhead < len(members) {
 			memory.Prefetch(members[i+membersAhead])
 		}
 		first := f.placeOf(w.next)
-		if first == len(f.runs) {
+		if first == len(f.runs) || o.early && !w.stream.mayPreview() {
 			continue
 		}
 		to := o.portionOf(w.stream)
@@ -54,7 +54,9 @@ func (o *handout) share(f *feed) {
 		m := message{watchID: w.id, revision: o.through, mayFragment: w.mayFragment, bytes: messageBytes}
 		if past < len(f.runs) {
 			m.revision = f.runs[past].revision - 1
-			to.stopped, o.stopped = true, append(o.stopped, stop{w, m.revision + 1})
+			if !o.early {
+				to.stopped, o.stopped = true, append(o.stopped, stop{w, m.revision + 1})
+			}
 		} else if f.tail != nil {
 			m.rare = &rarity{tail: o.hub.tails.begin(f.tail)}
 		}
@@ -68,7 +70,9 @@ func (o *handout) share(f *feed) {
 		if m.parcel = p; p != to.last {
 			m.bytes, to.last, to.begun = m.bytes+p.size, p, f.runs[past-1].revision
 		}
-		p.takers++
+		if p.takers++; o.early {
+			w.moveAhead(m.revision)
+		}
 		*to.messages = append(*to.messages, m)
 		to.room, to.bytes = to.room-m.bytes, to.bytes+m.bytes
 		w.heard, o.responses, o.events = true, o.responses+1, o.events+p.events

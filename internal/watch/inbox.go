@@ -92,6 +92,19 @@ func (in *inbox) take() work {
 	return taken
 }
 
+// peek returns the waiting batches, if none has been dropped. The caller releases their views.
+func (in *inbox) peek() []batch {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.work.jumped {
+		return nil
+	}
+	for _, b := range in.work.batches {
+		b.view.Retain()
+	}
+	return in.work.batches
+}
+
 // hold lets batches gather for a time, unless other work comes.
 func (in *inbox) hold(d time.Duration) {
 	in.mu.Lock()
