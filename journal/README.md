@@ -23,6 +23,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [parallel-flush](parallel-flush.md) | Cleaning beside the flusher, and trading room in the file for bytes written |
 | [pulling-the-file](pulling-the-file.md) | Why the lagging replica fetches from a follower, and the leader pushes nothing |
 | [a-swap-that-ends](a-swap-that-ends.md) | Holding the log by the size of the file, against sending it beside the file; a file that overtakes a slow applier; the pacer and the applier's share |
+| [a-large-swap](a-large-swap.md) | Giving a staged file the old one's memory, a file of 32 GB, and looking for drift |
 | [sending-the-difference](sending-the-difference.md) | Filling in a snapshot from the old file, and compressing within a budget |
 | [transfer](transfer.md) | Compression, skipping free pages, and pacing |
 | [resuming-transfers](resuming-transfers.md) | Limits that ended slow transfers, and going on after a broken link |
