@@ -119,6 +119,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [borrowed-timers](borrowed-timers.md) | Why abandoned leases ended a TTL late when the lead returned to a voter, and how it now learns their ages |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back |
 | [watch-groups](watch-groups.md) | Groups of like watchers, a few senders and turns for requests, in place of a sharded hub |
+| [gathering-late-watchers](gathering-late-watchers.md) | Why a return sometimes took 4 s: the order of passes, a pacer, compressed excerpts, and previews beside a hot key |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines |
 | [peers-and-clients](peers-and-clients.md) | Keeping a client's certificate, and other local users, off the peer port |
