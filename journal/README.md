@@ -151,6 +151,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [three-fleets](three-fleets.md) | Measuring the machines held, what gives way first in each fleet, and the generator's own limits |
 | [late-generator](late-generator.md) | Why the load generator collapsed once it was late, whose fault a lost lease is, and what a worker costs |
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd |
+| [features-beside-the-third-release](features-beside-the-third-release.md) | The same after jobs and huge pages: two slowdowns mended, and what bounds the rest |
 | [beside-the-first-release](beside-the-first-release.md) | Every run of the reworked server beside the first release, etcd and ZooKeeper |
 | [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load |
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd |
