@@ -66,6 +66,7 @@ func (h *Handle) startGeneration(first *base) *generation {
 			h.fail(fmt.Errorf("%s: %w", g.file.path, err))
 		}
 	}
+	g.file.device.pressed = func() bool { return h.view.Load().upper.bytes > g.flushBytes() && !g.ended() }
 	if old := h.view.Load(); old != nil {
 		old.generation.end()
 		g.growth.added.Store(old.generation.growth.added.Load())

@@ -14,8 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// writeBackStep is how much is sent to the disk at once. At most two steps are
-// ever ahead of a sync of a log.
+// writeBackStep is how much is written between two looks at the pace.
 const writeBackStep = 2 << 20
 
 // Staging is a snapshot file that is being received. It ends with Finish or
@@ -28,7 +27,12 @@ type Staging struct {
 	began  time.Time
 
 	offset int64 // of the next byte
-	unsent int64 // bytes written since the last write-back began
+	unsent int   // bytes written since the last write-back began
+	// step is what has been sent since the last look at the pace, and the longest wait for a piece of it.
+	step struct {
+		bytes  int
+		waited time.Duration
+	}
 	behind writeBehind
 	pacer  pacer
 	supply pageSupply
@@ -50,6 +54,7 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 		return nil, err
 	}
 	s := &Staging{handle: h, path: h.temporaryPath(), size: size, began: time.Now(), pacer: pacer{size: size}}
+	s.behind.target = backgroundDelay
 	var err error
 	if s.file, err = vfs.Create(stepStageCreate, s.path); err != nil {
 		h.remove(s.path)
@@ -67,7 +72,7 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		return 0, damaged("the snapshot is longer than the %d bytes announced", s.size)
 	}
 	for written < len(p) {
-		piece := p[written:min(len(p), written+writeBackStep)]
+		piece := s.behind.cut(p[written:])
 		began := time.Now()
 		if err := s.file.WriteAt(stepStageWrite, piece, s.offset); err != nil {
 			return written, err
@@ -75,7 +80,7 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		s.spent.writing += time.Since(began)
 		written += len(piece)
 		s.offset += int64(len(piece))
-		if s.unsent += int64(len(piece)); s.unsent >= writeBackStep {
+		if s.unsent += len(piece); s.unsent >= s.behind.piece()*3/4 {
 			if err := s.writeBack(); err != nil {
 				return written, err
 			}
@@ -93,20 +98,33 @@ func (s *Staging) Skip(n int64) error {
 	return nil
 }
 
-// writeBack has the new bytes checked, and starts them on their way to the disk.
+// writeBack starts the new bytes on their way to the disk.
 func (s *Staging) writeBack() error {
+	var waited time.Duration
+	start := s.behind.offset + s.behind.length
+	err := vfs.Do(stepStageWriteBack, func() (err error) {
+		waited, err = s.behind.send(s.file, start, s.offset-start)
+		return err
+	})
+	s.spent.writeBack += waited
+	s.step.bytes, s.step.waited, s.unsent = s.step.bytes+s.unsent, max(s.step.waited, waited), 0
+	if err != nil || s.step.bytes < writeBackStep {
+		return err
+	}
+	return s.endStep()
+}
+
+// endStep has the step's bytes checked, and rests if the pacer says so.
+func (s *Staging) endStep() error {
 	if err := s.check.extend(s.offset); err != nil {
 		return err
 	}
-	began, start := time.Since(s.began), s.behind.offset+s.behind.size
-	s.unsent = 0
 	s.supply.step(s.spent.writing)
-	err := vfs.Do(stepStageWriteBack, func() error { return s.behind.send(s.file, start, s.offset-start) })
-	ended := time.Since(s.began)
-	pause := s.pacer.pause(began, ended)
-	s.spent.writeBack, s.spent.paced = s.spent.writeBack+ended-began, s.spent.paced+pause
+	now := time.Since(s.began)
+	pause := s.pacer.pause(now-s.step.waited, now)
+	s.step.bytes, s.step.waited, s.spent.paced = 0, 0, s.spent.paced+pause
 	time.Sleep(pause)
-	return err
+	return nil
 }
 
 // Finish syncs the file, opens it and checks what has not been checked yet. A file

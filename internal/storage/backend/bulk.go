@@ -1,0 +1,77 @@
+package backend
+
+import (
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// A sync of a log is three to five requests, one after the other, and each waits for all that the disk has queued.
+// So large writes go in pieces, two at a time, and the pieces shrink while they find a queue. That needs no word
+// from the logs, which may be other processes'. See journal/sharing-the-disk.md.
+const (
+	// smallestPiece is what cloud volumes count as one request.
+	smallestPiece, largestPiece = 256 << 10, 2 << 20
+	// pieceUnit keeps pieces to whole pages.
+	pieceUnit = 64 << 10
+	// leastBulkRate, in bytes a second, is not given up for any queue, so the work ends on a disk that others fill.
+	leastBulkRate = 100 << 20
+)
+
+// These are the waits for a piece that a writer puts up with. The one that accepts more takes the disk from the other.
+const (
+	backgroundDelay = 1500 * time.Microsecond // staging and cleaning
+	flushDelay      = 4 * time.Millisecond
+)
+
+// A governor sizes a writer's pieces by how long they wait, as LEDBAT sizes a connection's window.
+type governor struct {
+	target   time.Duration
+	size     float64
+	quickest time.Duration // of all pieces, from start to end: the disk's own latency, or more
+	usual    time.Duration // the mean of the last waits
+}
+
+func (g *governor) piece() int { return max(int(g.size)&^(pieceUnit-1), smallestPiece) }
+
+// note takes a piece that was found to be done so long after its start, and how much of that the writer waited.
+func (g *governor) note(took, waited time.Duration) {
+	if g.quickest == 0 || took < g.quickest {
+		g.quickest = took
+	}
+	g.usual += (waited - g.usual) / 8
+	if waited > g.quickest+g.target {
+		g.size *= 0.75
+	} else {
+		g.size += pieceUnit
+	}
+	g.size = min(max(g.size, smallestPiece, leastBulkRate*g.usual.Seconds()), largestPiece)
+}
+
+// writeBehind has at most two pieces of a file on their way to the disk at once.
+type writeBehind struct {
+	governor
+	offset, length int64
+	sent           time.Time
+}
+
+// send starts a piece on its way, waits for the one before, and returns how long that took.
+func (w *writeBehind) send(f *vfs.File, offset, length int64) (time.Duration, error) {
+	before := *w
+	w.offset, w.length, w.sent = offset, length, time.Now()
+	if err := f.StartWriteBack(offset, length); err != nil || before.length == 0 {
+		return 0, err
+	}
+	err := f.AwaitWriteBack(before.offset, before.length)
+	waited := time.Since(w.sent)
+	w.note(time.Since(before.sent), waited)
+	return waited, err
+}
+
+// cut returns the next piece of p. It leaves no small remainder.
+func (g *governor) cut(p []byte) []byte {
+	if len(p) < g.piece()+smallestPiece/2 {
+		return p
+	}
+	return p[:g.piece()]
+}
