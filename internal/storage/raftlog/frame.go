@@ -17,7 +17,8 @@ import (
 //	12 uint64  number of the batch
 //
 // and a body: the varints of [frame.numbers], a length and the note, and for
-// each entry its type, a length and its data. The header has a checksum of its
+// each entry its type, a length and its data. A packed frame has the bytes that
+// this saved, and then the entries compressed. The header has a checksum of its
 // own so that the length can be trusted when the body is torn. The salt keeps a
 // client's value from passing for a header.
 const frameHeaderSize = 20
@@ -29,6 +30,7 @@ const (
 	flagEndsBatch = 1 << iota
 	flagReset     // drops every earlier entry
 	flagNote      // sets the note, perhaps to nothing
+	flagPacked    // has its entries compressed
 )
 
 var (
@@ -49,12 +51,16 @@ type frame struct {
 	term    uint64 // of every entry
 	state   state
 	note    []byte
-	entries []byte // encoded; set by decodeFrame only
+	saved   int64  // bytes, by packing
+	entries []byte // as stored; set by decodeFrame only
 	// fingerprints has each entry's, for the segment's summary. They are no part of the frame on disk.
 	fingerprints []byte
 }
 
 const fingerprintSize = 4
+
+// weight is the frame's size as if it were not packed.
+func (f *frame) weight() int64 { return f.end - f.start + f.saved }
 
 func (f *frame) addFingerprint(data []byte) {
 	if f.fingerprints == nil {
@@ -66,7 +72,7 @@ func (f *frame) addFingerprint(data []byte) {
 
 // takeFingerprints puts the fingerprints of a decoded frame in place of its entries. It reports whether those were well formed.
 func (f *frame) takeFingerprints() bool {
-	d := decoder{rest: f.entries}
+	d := f.unpack()
 	for range f.count {
 		d.number()
 		f.addFingerprint(d.bytes())
@@ -80,14 +86,19 @@ func (f *frame) appendHead(buf []byte) []byte {
 	for _, n := range f.numbers() {
 		buf = binary.AppendUvarint(buf, *n)
 	}
-	return appendBytes(buf, f.note)
+	if buf = appendBytes(buf, f.note); f.flags&flagPacked != 0 {
+		buf = binary.AppendUvarint(buf, uint64(f.saved))
+	}
+	return buf
 }
 
 func (f *frame) decodeHead(d *decoder) {
 	for _, n := range f.numbers() {
 		*n = d.number()
 	}
-	f.note = d.bytes()
+	if f.note = d.bytes(); f.flags&flagPacked != 0 {
+		f.saved = int64(min(d.number(), spanBytes+mostPacked))
+	}
 }
 
 // numbers lists the fields that open the body.
@@ -96,14 +107,19 @@ func (f *frame) numbers() [9]*uint64 {
 	return [...]*uint64{&f.flags, &f.prev.index, &f.prev.term, &f.count, &f.term, &s.term, &s.vote, &s.commit, &s.counter}
 }
 
-// appendFrame encodes f with its entries, to lie at f.start, and sets f.end and the fingerprints.
-func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry) []byte {
+// appendFrame encodes f with its entries, to lie at f.start, and sets f.end and the fingerprints. The packer may be nil.
+func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry, p *packer) []byte {
 	at := len(buf)
 	buf = f.appendHead(append(buf, make([]byte, frameHeaderSize)...))
+	head := len(buf)
 	for _, e := range entries {
 		buf = binary.AppendUvarint(buf, uint64(e.GetType()))
 		buf = appendBytes(buf, e.GetData())
 		f.addFingerprint(e.GetData())
+	}
+	if packed := p.pack(buf[head:]); packed != nil {
+		f.flags, f.saved = f.flags|flagPacked, int64(len(buf)-head-len(packed))
+		buf = append(f.appendHead(buf[:at+frameHeaderSize]), packed...)
 	}
 	s.sealFrame(buf[at:], f.start, f.batch)
 	f.end = f.start + int64(len(buf)-at)
@@ -149,13 +165,13 @@ func (s *segment) decodeFrame(data []byte, at int64) (f frame, ok bool) {
 	d := decoder{rest: data[frameHeaderSize:size]}
 	f.decodeHead(&d)
 	f.entries = d.rest
-	return f, !d.failed && f.count <= uint64(len(f.entries))
+	return f, !d.failed && f.count <= uint64(len(f.entries))+uint64(f.saved)
 }
 
 // collect adds the frame's entries in [lo, hi) to out. They borrow the frame's
 // bytes. It reports whether they were well formed.
 func (f *frame) collect(lo, hi uint64, out *page) bool {
-	d := decoder{rest: f.entries}
+	d := f.unpack()
 	room := make([]struct {
 		raftpb.Entry
 		index, term uint64

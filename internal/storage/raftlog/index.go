@@ -59,7 +59,10 @@ type span struct {
 	segment    *segment
 	start, end int64
 	last       uint64
+	saved      int64 // bytes, by packing
 }
+
+func (s span) weight() int64 { return s.end - s.start + s.saved }
 
 // read adds the span's entries in [lo, hi) to out.
 func (s span) read(lo, hi uint64, out *page) error {
@@ -101,13 +104,13 @@ func (s *spans) add(in *segment, f *frame) {
 			i := s.before(f.prev.index)
 			(*s)[i].last = f.prev.index
 			*s = (*s)[:i+1]
-		case top.segment == in && top.end == f.start && top.end-top.start < spanBytes:
-			top.end, top.last = f.end, last
+		case top.segment == in && top.end == f.start && top.weight() < spanBytes:
+			top.end, top.last, top.saved = f.end, last, top.saved+f.saved
 			return
 		}
 	}
 	if f.count > 0 {
-		*s = append(*s, span{segment: in, start: f.start, end: f.end, last: last})
+		*s = append(*s, span{segment: in, start: f.start, end: f.end, last: last, saved: f.saved})
 	}
 }
 

@@ -249,8 +249,8 @@ func (l *Log) releaseLocked() {
 	l.keeper.freeBefore(oldest)
 }
 
-// KeepFrom returns the index to Trim to so that about this many bytes of synced
-// log stay, and never fewer. It is FirstIndex-1 if there is nothing to trim.
+// KeepFrom returns the index to Trim to so that about this [Log.Weight] of synced
+// log stays, and never less. It is FirstIndex-1 if there is nothing to trim.
 func (l *Log) KeepFrom(bytes int64) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -258,12 +258,12 @@ func (l *Log) KeepFrom(bytes int64) uint64 {
 		if bytes <= 0 {
 			return max(l.trimmed, min(s.last, l.stable))
 		}
-		bytes -= s.end - s.start
+		bytes -= s.weight()
 	}
 	return l.trimmed
 }
 
-// Weight returns about the bytes that the synced entries after one index, through another, take on disk.
+// Weight returns about the bytes that the synced entries after one index, through another, would take on disk if none were packed.
 func (l *Log) Weight(after, through uint64) (bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -271,7 +271,7 @@ func (l *Log) Weight(after, through uint64) (bytes int64) {
 		if s.last > through {
 			break
 		}
-		bytes += s.end - s.start
+		bytes += s.weight()
 	}
 	return bytes
 }
@@ -304,7 +304,7 @@ func (l *Log) Note() []byte {
 	return slices.Clone(l.note)
 }
 
-// Upgrade lets the log save summaries and use its files again, after which the third release cannot open it.
+// Upgrade lets the log pack frames, save summaries and use its files again, after which the third release cannot open it.
 func (l *Log) Upgrade() {
 	if !l.keeper.upgraded.Swap(true) {
 		l.keeper.wake.Raise()

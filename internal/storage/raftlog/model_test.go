@@ -115,10 +115,14 @@ func (m *machine) append(t *rapid.T) {
 		m.now.state.term++
 	}
 	var entries []*raftpb.Entry
+	newEntry := entry
+	if rapid.Bool().Draw(t, "text") {
+		newEntry = textEntry
+	}
 	for i := range rapid.Uint64Range(1, 12).Draw(t, "count") {
 		m.now.state.term += rapid.SampledFrom([]uint64{0, 0, 0, 0, 1}).Draw(t, "term")
 		size := rapid.SampledFrom([]int{0, 1, 100, 5_000, 20_000, 150_000}).Draw(t, "size")
-		entries = append(entries, entry(after+1+i, m.now.state.term, size))
+		entries = append(entries, newEntry(after+1+i, m.now.state.term, size))
 	}
 	m.now.entries = slices.Concat(m.now.between(m.now.base.index+1, after+1), entries)
 	m.appended = true

@@ -48,7 +48,7 @@ func (f *frame) absorb(next *frame) bool {
 		last = position{f.prev.index + f.count, f.term}
 	}
 	mixesTerms := f.count > 0 && next.count > 0 && next.term != f.term
-	if f.end-f.start >= spanBytes || next.prev != last || mixesTerms || next.flags&flagReset != 0 {
+	if f.weight() >= spanBytes || next.prev != last || mixesTerms || next.flags&flagReset != 0 {
 		return false
 	}
 	if next.count > 0 {
@@ -58,7 +58,7 @@ func (f *frame) absorb(next *frame) bool {
 		f.note = next.note
 	}
 	f.end, f.batch, f.flags, f.count, f.state = next.end, next.batch, f.flags|next.flags, f.count+next.count, next.state
-	f.fingerprints = append(f.fingerprints, next.fingerprints...)
+	f.saved, f.fingerprints = f.saved+next.saved, append(f.fingerprints, next.fingerprints...)
 	return true
 }
 
@@ -87,7 +87,7 @@ func (s *segment) decodeSummary(b []byte) (o summary) {
 		f := frame{start: at, end: at + int64(length), batch: d.number()}
 		f.decodeHead(&d)
 		f.fingerprints = d.bytes()
-		if d.failed || length > uint64(s.size-at) || f.count >= length || uint64(len(f.fingerprints)) != f.count*fingerprintSize {
+		if d.failed || length > uint64(s.size-at) || f.count >= uint64(f.weight()) || uint64(len(f.fingerprints)) != f.count*fingerprintSize {
 			return summary{}
 		}
 		o.frames, at = append(o.frames, f), f.end

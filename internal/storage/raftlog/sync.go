@@ -33,13 +33,14 @@ type writer struct {
 	soiled      bool   // a failed write may have left bytes after end
 	broken      error
 
-	// A spare was last asked for in this segment. Since then, or since Open, so many bytes have been written.
+	// A spare was last asked for in this segment. Since then, or since Open, frames of this weight have been written.
 	orderedIn *segment
 	orderedAt time.Time
 	written   int64
 
 	buf    []byte
 	frames []frame
+	packer *packer // nil before the upgrade
 }
 
 // batch is what has changed since the last Sync that succeeded.
@@ -176,6 +177,9 @@ func (l *Log) writeBatch(b *batch) error {
 	if w.end == firstFrame {
 		b.flags |= flagNote
 	}
+	if w.packer == nil && l.keeper.upgraded.Load() {
+		w.packer = new(packer)
+	}
 	end, err := w.write(b)
 	if err != nil {
 		w.soiled = true
@@ -187,8 +191,9 @@ func (l *Log) writeBatch(b *batch) error {
 	}
 	l.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 	l.metrics.writtenBytes.Add(float64(end - w.end))
-	w.end, w.batch, w.state, w.written = end, w.batch+1, b.state, w.written+end-w.end
+	w.end, w.batch, w.state = end, w.batch+1, b.state
 	for i := range w.frames {
+		w.written += w.frames[i].weight()
 		w.segment.summary.add(&w.frames[i])
 	}
 	l.keeper.sealBefore(w.segment)
@@ -226,7 +231,7 @@ func (w *writer) write(b *batch) (end int64, err error) {
 		if len(rest) == 0 {
 			f.flags |= flagEndsBatch
 		}
-		buf = w.segment.appendFrame(buf, &f, entries)
+		buf = w.segment.appendFrame(buf, &f, entries, w.packer)
 		w.frames = append(w.frames, f)
 		if len(rest) == 0 || len(buf) >= writeBytes {
 			if cap(buf) <= 2*writeBytes {

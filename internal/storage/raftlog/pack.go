@@ -1,0 +1,55 @@
+package raftlog
+
+import (
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// Frames are large when the load is heavy or the disk is slow, which is when bytes count. So only those are
+// compressed, with S2: it halves configuration text at 700 MB/s. See journal/sharing-the-disk.md.
+const (
+	leastPacked = 16 << 10
+	// mostPacked bounds the memory for one frame.
+	mostPacked = 2 << 20
+	// packRest is how many frames go as they are after one that would not shrink.
+	packRest = 15
+)
+
+// A packer compresses the entries of frames.
+type packer struct {
+	buf     []byte
+	resting int
+}
+
+// pack returns the compressed form of a frame's entries, which is valid until the next call, or nil if they should go as they are.
+func (p *packer) pack(entries []byte) []byte {
+	if p == nil || len(entries) < leastPacked || len(entries) > mostPacked {
+		return nil
+	}
+	if p.resting > 0 {
+		p.resting--
+		return nil
+	}
+	packed := s2.Encode(slices.Grow(p.buf[:0], s2.MaxEncodedLen(len(entries))), entries)
+	if cap(packed) <= writeBytes {
+		p.buf = packed
+	}
+	if len(packed) > len(entries)*7/8 {
+		p.resting = packRest
+		return nil
+	}
+	return packed
+}
+
+// unpack returns a decoder of a decoded frame's entries.
+func (f *frame) unpack() decoder {
+	if f.flags&flagPacked == 0 {
+		return decoder{rest: f.entries}
+	}
+	if size, err := s2.DecodedLen(f.entries); err != nil || int64(size) != int64(len(f.entries))+f.saved {
+		return decoder{failed: true}
+	}
+	entries, err := s2.Decode(nil, f.entries)
+	return decoder{rest: entries, failed: err != nil}
+}
