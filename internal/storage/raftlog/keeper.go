@@ -25,6 +25,8 @@ const (
 
 	// freeRest spreads out removals, whose discards delay other syncs.
 	freeRest = 10 * time.Millisecond
+	// Surplus files are in no hurry. The next waits for surplusRest times as long as the last took, up to retryRest.
+	surplusRest = 30
 
 	// retryRest is the wait after a failure, such as a full disk.
 	retryRest = time.Second
@@ -43,6 +45,8 @@ type keeper struct {
 	upgraded atomic.Bool
 	// freed is the files that can be used again, oldest first. It belongs to the worker.
 	freed []freedFile
+	// nextDrop is the earliest that another of them is removed.
+	nextDrop time.Time
 
 	mu        sync.Mutex
 	segments  []*segment // in order, the spare too
@@ -127,7 +131,7 @@ func (k *keeper) run(ctx context.Context) {
 	for {
 		var surplus <-chan time.Time
 		if len(k.freed) > 1 {
-			surplus = time.After(reuseWithin - time.Since(k.freed[0].since))
+			surplus = time.After(k.untilSurplus())
 		}
 		select {
 		case <-ctx.Done():
@@ -135,7 +139,7 @@ func (k *keeper) run(ctx context.Context) {
 		case <-k.wake:
 		case <-surplus:
 		}
-		if err := errors.Join(k.free(ctx), k.prepare(ctx), k.summarize(), k.dropSurplus(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(k.free(ctx), k.prepare(ctx), k.summarize(), k.dropSurplus()); err != nil && ctx.Err() == nil {
 			k.logger.Warn("log upkeep failed and will be tried again", "error", err)
 			if wait.Sleep(ctx, retryRest) {
 				k.wake.Raise()
@@ -195,16 +199,22 @@ func (k *keeper) keepForReuse(s *segment) error {
 	return err
 }
 
+// untilSurplus returns how long the oldest freed file has left.
+func (k *keeper) untilSurplus() time.Duration {
+	return max(reuseWithin-time.Since(k.freed[0].since), time.Until(k.nextDrop))
+}
+
 // dropSurplus removes one freed file that the load has had no use for.
-func (k *keeper) dropSurplus(ctx context.Context) error {
-	if len(k.freed) <= 1 || time.Since(k.freed[0].since) < reuseWithin {
+func (k *keeper) dropSurplus() error {
+	if len(k.freed) <= 1 || k.untilSurplus() > 0 {
 		return nil
 	}
+	began := time.Now()
 	if err := removeIfThere(stepTrimRemove, k.freed[0].path); err != nil {
 		return err
 	}
-	k.freed = k.freed[1:]
-	return rest(ctx, freeRest)
+	k.freed, k.nextDrop = k.freed[1:], time.Now().Add(min(max(surplusRest*time.Since(began), freeRest), retryRest))
+	return nil
 }
 
 // summarize saves the summaries of the segments that are complete.
