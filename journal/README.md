@@ -46,6 +46,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage |
 | [reusing-the-log](reusing-the-log.md) | Log files that are used again, `O_DIRECT`, and a start from summaries |
 | [one-sync](one-sync.md) | Why one sync for a batch loses no write, what paces batches, and raft's lock |
+| [sharing-the-disk](sharing-the-disk.md) | What syncs wait for in a swap; packed frames, and large writes that keep the queue short |
 | [review-of-the-applier](review-of-the-applier.md) | A model-made review of the applier, the overlay and the cleaner: a stall and a leak |
 | [review-of-the-log](review-of-the-log.md) | A model-made review of one sync, reused files and the codec: two faults, and what one sync risks |
 | [review-of-the-swap](review-of-the-swap.md) | A model-made review of the difference, overtaking, zones and draining: three faults |
