@@ -138,6 +138,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects |
 | [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd |
 | [going-back](going-back.md) | Exporting to etcd, from the state that a restore would build |
+| [archive](archive.md) | Continuous backup: closed files, eras, and telling a short copy from a whole one |
 | [revert](revert.md) | Undoing a bad write as a client; the times of revisions |
 | [live-migration](live-migration.md) | Following a running etcd, the fence and the cut; settable request limits |
 | [on-kubernetes](on-kubernetes.md) | Founding once under a StatefulSet, an image built without an engine, and what was not run |

@@ -109,3 +109,12 @@ groups:
         expr: swapline_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has a {{ $labels.port }} certificate with under two weeks left."}
+      - alert: SwaplineArchiveBehind
+        expr: swapline_archive_lag_seconds > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has an archive from which the last minutes' writes cannot be restored."}
+      - alert: SwaplineArchiveGap
+        expr: increase(swapline_archive_gaps_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} had to leave a gap in its archive."}

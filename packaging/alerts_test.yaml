@@ -100,3 +100,12 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="13 days"}', value: 1}]
+  - name: an archive that falls behind, and then has a gap
+    interval: 1m
+    input_series:
+      - {series: swapline_archive_lag_seconds, values: 2+0x10 62+60x10 2+0x20}
+      - {series: swapline_archive_gaps_total, values: 0+0x20 1+0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineArchiveBehind"})', eval_time: 18m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineArchiveGap"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}

@@ -23,7 +23,7 @@ type snapshotCommand struct {
 }
 
 type snapshotFile struct {
-	File          string `arg:"" help:"A file from etcdctl snapshot save."`
+	File          string `arg:"" help:"A file from etcdctl snapshot save. Restore and status also take the directory of an archive."`
 	SkipHashCheck bool   `help:"Accept a file without a right checksum at its end, such as one copied from a data directory."`
 }
 
@@ -60,9 +60,10 @@ type snapshotRestoreCommand struct {
 	revisionChoice
 	lastState
 	missingWrites
-	BumpRevision  uint64 `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
-	MarkCompacted bool   `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
-	AheadOfClock  bool   `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
+	Until         *string `placeholder:"POINT" help:"For an archive: a revision, or a time such as 2027-01-06T15:04:05Z (default: its newest point)."`
+	BumpRevision  uint64  `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
+	MarkCompacted bool    `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
+	AheadOfClock  bool    `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
 
 	StoreID state.StoreID `placeholder:"ID" help:"Make the data another store's, under this ID (default: the ID in the backup)."`
 }
@@ -75,10 +76,14 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	mark, err := backup.Restore(ctx, c.File, dataDir, backup.Options{
+	opts := backup.Options{
 		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, Founders: founders, Store: c.StoreID,
 		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision, LastStateOf: c.LastStateOf,
-	})
+	}
+	if c.isArchive() || c.Until != nil {
+		return c.restoreArchive(ctx, dataDir, opts)
+	}
+	mark, err := backup.Restore(ctx, c.File, dataDir, opts)
 	if err != nil {
 		return err
 	}
@@ -117,6 +122,9 @@ type snapshotStatusCommand struct {
 }
 
 func (c *snapshotStatusCommand) Run(ctx context.Context) error {
+	if c.isArchive() {
+		return c.describeArchive(ctx)
+	}
 	s, err := backup.Inspect(ctx, c.File, c.SkipHashCheck)
 	if err == nil && c.LastStateOf != "" {
 		err = backup.ConfirmLast(c.File, c.LastStateOf)

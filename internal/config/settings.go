@@ -44,6 +44,7 @@ type Settings struct {
 	Member     `embed:"" group:"Member"`
 	Membership `embed:"" group:"Cluster"`
 	Storage    `embed:"" group:"Storage"`
+	Backup     `embed:"" group:"Continuous backup"`
 	Requests   `embed:"" group:"Requests"`
 	Upgrade    `embed:"" group:"Upgrades"`
 	Migration  `embed:"" group:"Moving from etcd"`
@@ -88,7 +89,8 @@ func (s *Settings) Validate() error {
 	if err := s.Member.complete(); err != nil {
 		return err
 	}
-	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(len(s.Follow) > 0), s.checkLimits(), s.checkSource(), s.checkTLS(&s.Member))
+	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(len(s.Follow) > 0), s.checkLimits(), s.checkSource(),
+		s.checkArchive(s.DataDir, s.Membership), s.checkTLS(&s.Member))
 }
 
 func (s *Storage) complete() error {

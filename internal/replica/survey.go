@@ -95,6 +95,9 @@ func (r *Replica) report() status.Replica {
 		Term: s.Term, Applied: s.Applied, Revision: s.Revision,
 		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: r.problems(s),
 	}
+	if r.archiver != nil {
+		report.SetArchiveLag(r.archiver.Lag())
+	}
 	if r.config.Gatherer != nil {
 		report.Traffic = status.Measure(r.config.Gatherer)
 	}

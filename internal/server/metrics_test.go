@@ -45,7 +45,13 @@ process_resident_memory_bytes
 `
 
 func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
-	c, ctx := clustertest.Start(t, cluster.Options{Size: 3}), testContext(t)
+	archive := []string{"--archive=" + t.TempDir()}
+	c, ctx := clustertest.Start(t, cluster.Options{Size: 3, NodeFlags: func(i int) []string { return archive[:i/3] }}), testContext(t)
+	archiver, err := c.AddReadReplica()
+	check(t, err)
+	check(t, archiver.WaitHealthy(ctx))
+	ofArchiver, err := archiver.Get(ctx, "/metrics")
+	check(t, err)
 	rules, err := os.ReadFile("../../packaging/alerts.yaml")
 	check(t, err)
 	dashboard, err := os.ReadFile("../../packaging/dashboard.json")
@@ -54,12 +60,16 @@ func TestEveryMetricOfTheDashboardAndAlertsIsExported(t *testing.T) {
 	}
 	wanted := strings.Fields(etcdSeries)
 	names := regexp.MustCompile(`\b(etcd|grpc_server|swapline|process)_\w+`).FindAllString(string(rules)+string(dashboard), -1)
-	for _, node := range c.Nodes() {
+	for _, node := range c.Voters() {
 		_, err := clustertest.Client(t, clientv3.Config{Endpoints: []string{node.ClientURL}}).Put(ctx, "key", "value")
 		check(t, err)
 		text, err := node.Get(ctx, "/metrics")
 		check(t, err)
 		for _, name := range names {
+			node, text := node, text
+			if strings.HasPrefix(name, "swapline_archive_") {
+				node, text = archiver, ofArchiver
+			}
 			if !regexp.MustCompile("\n" + name + "[ {]").Match(text) {
 				t.Errorf("%s has no %s", node.Name, name)
 			}

@@ -162,6 +162,8 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
 		Prefixes:              state.NewPrefixes(set.FollowPrefix...),
+		Archive:               set.Archive,
+		ArchiveRetention:      set.ArchiveRetention,
 		MigrateFrom:           s.Source,
 		WholeFiles:            set.WholeFiles,
 		FanOut:                int(set.FanOut),

@@ -63,6 +63,9 @@ type Replica struct {
 	InUseBytes int64 `json:"inUseBytes"`
 	QuotaBytes int64 `json:"quotaBytes"`
 
+	// ArchiveLagSeconds is set by a replica with an archive that has caught up once.
+	ArchiveLagSeconds *float64 `json:"archiveLagSeconds,omitempty"`
+
 	Problems []string  `json:"problems,omitempty"`
 	Transfer *Transfer `json:"transfer,omitempty"`
 	Swaps    []Swap    `json:"swaps,omitempty"` // since the process started, oldest first

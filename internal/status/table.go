@@ -38,6 +38,7 @@ func (c Cluster) WriteTable(w io.Writer) error {
 		}
 	}
 	c.describeHolds(&problems)
+	c.describeArchives(&problems)
 	if zone := c.crowdedZone(); zone != "" {
 		fmt.Fprintf(&problems, "Zone %s has so many voters that the cluster would not outlast its loss.\n", printable(zone))
 	}

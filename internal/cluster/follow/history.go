@@ -24,6 +24,10 @@ func (r request) history() epoch.History {
 	return r.History
 }
 
+func (r *request) setHistory(own epoch.History) {
+	r.History, r.Applied = own.Recent(), epoch.Landmark{Index: own.Last, Term: own.Newest().Term}
+}
+
 // forksFrom compares a downstream's history with this replica's. A leader also knows where its own epoch ends,
 // and only one that was reverted with its memory, and so goes on in that epoch, can meet a replica that has more of it.
 func (s *Server) forksFrom(theirs epoch.History) bool {

@@ -25,7 +25,7 @@ const diskPackage = "github.com/swapline/swapline/internal/storage/vfs"
 // covered reports whether some scenario attacks the step, or the steps that
 // package vfs derives from it.
 func covered(step string, orDerived bool) bool {
-	return slices.ContainsFunc(scenarios(), func(s scenario) bool {
+	return slices.ContainsFunc(append(scenarios(), scenario{points: archivePoints()}), func(s scenario) bool {
 		return slices.ContainsFunc(s.points, func(p point) bool {
 			return p.step == step || orDerived && p.step == step+".syncdir"
 		})

@@ -193,11 +193,12 @@ func (f *files) Lstat(path string) (info fs.FileInfo, err error) {
 
 func (f *files) Lock(dir string) (io.Closer, error) {
 	l := f.locate(dir)
-	return diskLock{l.process}, l.onDisk(func() error {
-		if holder := l.machine.disk.lockedBy; holder != nil && holder.alive() {
+	name := filepath.Join(l.names...)
+	return diskLock{l.process, name}, l.onDisk(func() error {
+		if holder := l.machine.disk.lockedBy[name]; holder != nil && holder.alive() {
 			return vfs.ErrLocked
 		}
-		l.machine.disk.lockedBy = l.process
+		l.machine.disk.lockedBy[name] = l.process
 		return nil
 	})
 }
@@ -215,11 +216,14 @@ func (f *files) Free(dir string) int64 {
 	return math.MaxInt64
 }
 
-type diskLock struct{ holder *process }
+type diskLock struct {
+	holder *process
+	dir    string
+}
 
 func (l diskLock) Close() error {
 	return l.holder.onDisk(func() error {
-		l.holder.machine.disk.lockedBy = nil
+		delete(l.holder.machine.disk.lockedBy, l.dir)
 		return nil
 	})
 }

@@ -142,6 +142,7 @@ function draw(cluster) {
   show("cluster", cluster.id ? `cluster ${cluster.id}${held ? `, held at version ${held.clusterVersion}` : ""}` : "no cluster yet");
   show("verdict", html("span", { class: kind }, text));
   show("replicas", ...cluster.replicas.map(replicaRow));
+  show("archives", ...cluster.replicas.filter((r) => "archiveLagSeconds" in r).map((r) => html("p", {}, `The archive at ${r.name} lags by ${r.archiveLagSeconds.toFixed(1)} s.`)));
   show("problems", ...cluster.replicas.flatMap((r) => (r.problems ?? []).map((problem) => html("li", {}, `${r.name}: ${problem}`))));
   drawPlot("rate", "rate", swaps, now);
   drawPlot("latency", "p99", swaps, now);

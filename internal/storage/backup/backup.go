@@ -45,6 +45,15 @@ func Write(w io.Writer, c *backend.Checkpoint) error {
 	return err
 }
 
+// CheckDigest reads a backup, and fails unless its checksum is right.
+func CheckDigest(ctx context.Context, path string) error {
+	s, err := openSource(ctx, path, false)
+	if err != nil {
+		return err
+	}
+	return s.file.Close()
+}
+
 // A source is an open backup or etcd snapshot.
 type source struct {
 	file   *os.File

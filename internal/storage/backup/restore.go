@@ -40,6 +40,8 @@ type Options struct {
 	Store state.StoreID
 	// LastStateOf, if set, is a data directory of etcd for [ConfirmLast].
 	LastStateOf string
+	// Advance, if set, applies later changes to the file's state.
+	Advance func(context.Context, *backend.Handle) error
 }
 
 const (
@@ -62,27 +64,39 @@ var errBlank = errors.New("it is the blank file of a replica that had no data ye
 // out of a backup or a snapshot of etcd. The directory must be empty or missing.
 // It returns the mark of the restored state.
 func Restore(ctx context.Context, path, dataDir string, opts Options) (mark backend.Mark, err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("cannot restore %s: %w", path, err)
-		}
-	}()
+	err = Claim(ctx, dataDir, func(site Site) (err error) {
+		mark, err = site.Restore(ctx, path, opts)
+		return err
+	})
+	if err != nil {
+		err = fmt.Errorf("cannot restore %s: %w", path, err)
+	}
+	return mark, err
+}
+
+// A Site is a data directory on which no replica starts until a restore has succeeded.
+type Site struct{ dir *datadir.Dir }
+
+// Claim locks and marks a directory, which must be empty or missing, and has fill restore into it.
+func Claim(ctx context.Context, dataDir string, fill func(Site) error) error {
 	if err := cmp.Or(context.Cause(ctx), RequireEmpty(dataDir)); err != nil {
-		return mark, err
+		return err
 	}
 	dir, err := datadir.Open(dataDir)
 	if err != nil {
-		return mark, err
+		return err
 	}
 	defer dir.Close()
 	if err := RequireEmpty(dataDir); err != nil { // again, now that it is locked
-		return mark, err
+		return err
 	}
-	mark, err = restoreInto(ctx, path, dir, opts)
+	if err = dir.BeginRestore(); err == nil {
+		err = fill(Site{dir})
+	}
 	if err != nil {
 		err = errors.Join(err, abandon(dir))
 	}
-	return mark, err
+	return err
 }
 
 // RequireEmpty fails unless a directory can be restored into. It allows for what an
@@ -108,8 +122,9 @@ func abandon(dir *datadir.Dir) error {
 	return dir.Discard(dir.Live())
 }
 
-func restoreInto(ctx context.Context, path string, dir *datadir.Dir, opts Options) (mark backend.Mark, err error) {
-	work := dir.Restoring()
+// Restore may be called again after a failure.
+func (site Site) Restore(ctx context.Context, path string, opts Options) (mark backend.Mark, err error) {
+	dir, work := site.dir, site.dir.Restoring()
 	if err := vfs.Do(stepClear, dir.BeginRestore); err != nil {
 		return mark, err
 	}
@@ -167,7 +182,12 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	if err != nil {
 		return err
 	}
-	if err := finishJob(ctx, h); err != nil {
+	if opts.Advance != nil {
+		if err := opts.Advance(ctx, h); err != nil {
+			return err
+		}
+	}
+	if err := FinishJob(ctx, h); err != nil {
 		return err
 	}
 	if err := bump(h, opts.BumpRevision); err != nil {
@@ -206,8 +226,8 @@ func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) e
 	return nil
 }
 
-// finishJob applies the rest of a large write that was under way when the backup was taken. A copy from etcd cannot be finished.
-func finishJob(ctx context.Context, h *backend.Handle) error {
+// FinishJob applies the rest of a large write that was under way when the backup was taken. A copy from etcd cannot be finished.
+func FinishJob(ctx context.Context, h *backend.Handle) error {
 	b := h.BeginLarge(ctx)
 	if err := cmp.Or(state.RequireCopied(b), state.FinishJob(b)); err != nil {
 		return err

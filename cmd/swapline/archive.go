@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/archive"
+	"github.com/swapline/swapline/internal/storage/backup"
+)
+
+var errOnlyForAFile = errors.New("--skip-hash-check, --allow-missing-writes and --last-state-of are for a file, not an archive")
+
+func (f snapshotFile) isArchive() bool {
+	info, err := os.Stat(f.File)
+	return err == nil && info.IsDir()
+}
+
+func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir string, opts backup.Options) (err error) {
+	if c.SkipHashCheck || c.AllowMissingWrites || c.LastStateOf != "" {
+		return errOnlyForAFile
+	}
+	var target archive.Target
+	if c.Until != nil {
+		if target, err = archive.ParseTarget(*c.Until); err != nil {
+			return fmt.Errorf("--until: %w", err)
+		}
+	}
+	var progress archive.Progress
+	stop := showProgress(ctx, progress.String)
+	point, err := archive.Restore(ctx, c.File, dataDir, target, opts, &progress)
+	if stop(); err != nil {
+		return err
+	}
+	fmt.Printf("Restored %v into %s. The cluster forms once every member has been started with `swapline serve`.\n", point, dataDir)
+	c.explain()
+	return nil
+}
+
+func (c *snapshotStatusCommand) describeArchive(ctx context.Context) error {
+	if c.SkipHashCheck || c.LastStateOf != "" {
+		return errOnlyForAFile
+	}
+	var progress archive.Progress
+	stop := showProgress(ctx, progress.String)
+	s, err := archive.Inspect(ctx, c.File, &progress)
+	stop()
+	if c.WriteOut == "json" && (err == nil || len(s.Spans)+len(s.Damaged) > 0) {
+		return errors.Join(json.NewEncoder(os.Stdout).Encode(s), err)
+	}
+	for i, span := range s.Spans {
+		switch {
+		case i == 0 || span.Cluster != s.Spans[i-1].Cluster:
+			fmt.Println("cluster    ", span.Cluster)
+		case s.Spans[i-1].To.Revision < span.From.Revision:
+			fmt.Printf("gap         after revision %d, before %d\n", s.Spans[i-1].To.Revision, span.From.Revision)
+		}
+		fmt.Printf("restorable  %v to %v, in era %d\n", span.From, span.To, span.Era)
+	}
+	if !s.Complete.IsZero() {
+		fmt.Printf("complete    up to %s, which is %v ago\n", s.Complete.Format(time.RFC3339), time.Since(s.Complete).Round(time.Second))
+	}
+	for _, report := range s.Damaged {
+		fmt.Println("damaged    ", report)
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/archive"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/backup"
+	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// archiver returns the first whole read replica, which keeps an archive, or nil.
+func (w *world) archiver() *machine {
+	if w.ReadReplicas == w.PartialReplicas {
+		return nil
+	}
+	return w.machines[w.Voters]
+}
+
+// archiveDir is on the disk that has the data, so that every fault strikes both.
+func (p *process) archiveDir() string { return filepath.Join(p.dataDir, "..", "archive") }
+
+// checkArchive requires the archive to restore a random point, and its newest with the keys that the cluster has.
+func (o operator) checkArchive() {
+	m := o.archiver()
+	last := o.write(o.machines[0])
+	written, dir := time.Now(), filepath.Join(o.dir, fmt.Sprint("archive-", last.number))
+	o.await(m, "archive a write", func(ctx context.Context) error {
+		metrics, _ := m.Metrics(ctx) // it may be starting
+		if lag, known := metrics["swapline_archive_lag_seconds"]; !known || lag >= time.Since(written).Seconds() {
+			return fmt.Errorf("its lag is %v", lag)
+		}
+		return copyOut(m.operator.archiveDir(), dir)
+	})
+	status, err := archive.Inspect(o.ctx, dir, new(archive.Progress))
+	o.must(err)
+
+	got, err := o.restoreArchive(dir, archive.Target{})
+	if o.must(err); got.Header.Revision < last.revision {
+		o.must(fmt.Errorf("the archive ends at revision %d, though its lag has covered %d", got.Header.Revision, last.revision))
+	}
+	o.await(o.machines[0], "list its keys", func(ctx context.Context) error {
+		want, err := pb.NewKVClient(o.machines[0].conn()).Range(ctx, everything(got.Header.Revision))
+		if err == nil && !slices.EqualFunc(got.Kvs, want.Kvs, func(a, b *mvccpb.KeyValue) bool { return proto.Equal(a, b) }) {
+			o.must(fmt.Errorf("at revision %d, the archive has other keys than the cluster", got.Header.Revision))
+		}
+		return err
+	})
+
+	span := pick(o.random, status.Spans)
+	revision := span.To.Revision - o.random.Int64N((span.To.Revision-span.From.Revision)*9/10+1)
+	target, err := archive.ParseTarget(fmt.Sprint(revision))
+	o.must(err)
+	if got, err = o.restoreArchive(dir, target); err == nil && got.Header.Revision > revision {
+		o.must(fmt.Errorf("a restore to revision %d gave %d", revision, got.Header.Revision))
+	} else if text := fmt.Sprint(err); !strings.Contains(text, "each have a revision") && !strings.Contains(text, "during a large write") {
+		o.must(err)
+	}
+}
+
+func everything(revision int64) *pb.RangeRequest {
+	return &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision}
+}
+
+// copyOut replaces a real directory with a copy of a simulated one.
+func copyOut(from, to string) error {
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	entries, err := vfs.ReadDir(from)
+	if err == nil {
+		err = os.Mkdir(to, 0o700)
+	}
+	for ; err == nil && len(entries) > 0; entries = entries[1:] {
+		var content []byte
+		if content, err = vfs.ReadFile(filepath.Join(from, entries[0].Name())); err == nil {
+			err = os.WriteFile(filepath.Join(to, entries[0].Name()), content, 0o600)
+		}
+	}
+	return err
+}
+
+// restoreArchive returns the keys that a restore on a spare machine gives.
+func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.RangeResponse, _ error) {
+	err := o.newMachine("restorer").command("restore", func(p *process) error {
+		if _, err := archive.Restore(o.ctx, dir, p.dataDir, target, backup.Options{KeepRevision: true}, new(archive.Progress)); err != nil {
+			return err
+		}
+		path, err := backend.NewestFile(datadir.LiveIn(p.dataDir).State())
+		if err != nil {
+			return err
+		}
+		image, err := backend.OpenFile(path)
+		if err != nil {
+			return err
+		}
+		defer image.Close()
+		reply, err := state.Query(o.ctx, image, state.Server, everything(0))
+		keys, _ = reply.(*pb.RangeResponse)
+		return err
+	})
+	return keys, err
+}

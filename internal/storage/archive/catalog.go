@@ -1,0 +1,177 @@
+// Package archive is continuous backup. A read replica keeps, in one directory,
+// base files and the committed log entries after them. A restore replays those
+// entries on a base, up to a revision or a time.
+//
+// Invariants:
+//
+//  1. A file gets its name only once it is whole and synced. None but the head changes after that.
+//  2. The names alone say what can be restored. The head only says whether that is all.
+//  3. An archiver deletes only regular files whose names carry its directory's random ID.
+//  4. Nothing that fails here stops or slows the replica. It only makes the archive late.
+//  5. An era is one history with no entry missing. A restore keeps to one era, and compares histories at each file.
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// A kind is the ending of a file's name.
+type kind string
+
+const (
+	kindBase    kind = "db"
+	kindChanges kind = "changes"
+
+	nameTime = "20060102T150405.000Z"
+)
+
+var namePattern = regexp.MustCompile(`^(\d{8}T\d{6}\.\d{3}Z)-([0-9a-f]{16})-(\d+)-(\d+)-r(\d+)-([0-9a-f]{16})-e(\d+)\.(db|changes)$`)
+
+// A Point is a state of the store that the archiving replica had reached by some time.
+type Point struct {
+	Time     time.Time `json:"time"`
+	Index    uint64    `json:"-"`
+	Revision int64     `json:"revision"`
+}
+
+func (p Point) String() string {
+	return fmt.Sprintf("revision %d (%s)", p.Revision, p.Time.UTC().Format("2006-01-02T15:04:05.000Z"))
+}
+
+// A file is what a name in the archive says.
+type file struct {
+	kind           kind
+	cluster, owner uint64
+	// era counts how often its owner had begun afresh, which orders histories whatever the clock said.
+	era uint64
+	// after is the index before its first entry, and zero for a base.
+	after uint64
+	// end is where it leaves the store. In the middle of a backlog, the store's revision may be higher.
+	end Point
+}
+
+func (f file) name() string {
+	return fmt.Sprintf("%s-%016x-%d-%d-r%d-%016x-e%d.%s", f.end.Time.UTC().Format(nameTime), f.cluster, f.after, f.end.Index, f.end.Revision, f.owner, f.era, f.kind)
+}
+
+func (f file) sameEra(other file) bool {
+	return f.cluster == other.cluster && f.owner == other.owner && f.era == other.era
+}
+
+// predates reports whether f is of an earlier era. Those of two owners cannot be compared.
+func (f file) predates(other file) bool { return f.owner == other.owner && f.era < other.era }
+
+func parseName(name string) (f file, ok bool) {
+	part := namePattern.FindStringSubmatch(name)
+	if part == nil {
+		return f, false
+	}
+	// A field that cannot be parsed gives another name.
+	f.end.Time, _ = time.Parse(nameTime, part[1])
+	f.cluster, _ = strconv.ParseUint(part[2], 16, 64)
+	f.after, _ = strconv.ParseUint(part[3], 10, 64)
+	f.end.Index, _ = strconv.ParseUint(part[4], 10, 64)
+	f.end.Revision, _ = strconv.ParseInt(part[5], 10, 64)
+	f.owner, _ = strconv.ParseUint(part[6], 16, 64)
+	f.era, _ = strconv.ParseUint(part[7], 10, 64)
+	f.kind = kind(part[8])
+	return f, f.name() == name && f.after <= f.end.Index
+}
+
+// A catalog lists an archive's files, oldest first.
+type catalog []file
+
+// list leaves out whatever else is in the directory.
+func list(dir string) (c catalog, err error) {
+	entries, err := vfs.ReadDir(dir)
+	for _, e := range entries {
+		if f, ok := parseName(e.Name()); ok && !e.IsDir() {
+			c = append(c, f)
+		}
+	}
+	c.sort()
+	return c, err
+}
+
+// sort goes by time, except that no file comes after the first of a later era.
+func (c catalog) sort() {
+	byTime := func(a, b file) int {
+		return cmp.Or(a.end.Time.Compare(b.end.Time), cmp.Compare(a.end.Index, b.end.Index))
+	}
+	slices.SortStableFunc(c, byTime)
+	var firsts catalog
+	for _, f := range c {
+		if !slices.ContainsFunc(firsts, func(first file) bool { return first.owner == f.owner && first.era == f.era }) {
+			firsts = append(firsts, f)
+		}
+	}
+	writtenBy := func(f file) time.Time {
+		if i := slices.IndexFunc(firsts, f.predates); i >= 0 && firsts[i].end.Time.Before(f.end.Time) {
+			return firsts[i].end.Time
+		}
+		return f.end.Time
+	}
+	slices.SortStableFunc(c, func(a, b file) int { return cmp.Or(writtenBy(a).Compare(writtenBy(b)), cmp.Compare(a.era, b.era)) })
+}
+
+// last returns the newest file that matches.
+func (c catalog) last(matches func(file) bool) (file, bool) {
+	for _, f := range slices.Backward(c) {
+		if matches(f) {
+			return f, true
+		}
+	}
+	return file{}, false
+}
+
+func (c catalog) without(unwanted func(file) bool) catalog {
+	return slices.DeleteFunc(slices.Clone(c), unwanted)
+}
+
+// A chain is a base, and files of changes that follow it with no entry missing.
+type chain []file
+
+// chainFrom follows a base until it has enough, or can go no further.
+func (c catalog) chainFrom(base file, enough func(chain) bool) chain {
+	links := chain{base}
+	for _, f := range c {
+		if end := links.last().end; f.kind != kindChanges || !f.sameEra(base) || f.after > end.Index ||
+			f.end.Index < end.Index || f.end.Index == end.Index && !f.end.Time.After(end.Time) {
+			continue
+		}
+		if enough(links) {
+			break
+		}
+		links = append(links, f)
+	}
+	return links
+}
+
+func never(chain) bool { return false }
+
+func (c chain) last() file { return c[len(c)-1] }
+
+func (c chain) end() Point {
+	end := c.last().end
+	end.Revision = max(end.Revision, c[0].end.Revision)
+	return end
+}
+
+// expired returns the files that no restore to the cutoff or later needs.
+func (c catalog) expired(cutoff time.Time) catalog {
+	anchor, ok := c.last(func(f file) bool { return f.kind == kindBase && !f.end.Time.After(cutoff) })
+	if !ok {
+		return nil
+	}
+	return c.without(func(f file) bool {
+		later := anchor.predates(f) || !f.predates(anchor) && !f.end.Time.Before(anchor.end.Time)
+		return later || f.sameEra(anchor) && f.end.Index > anchor.end.Index
+	})
+}

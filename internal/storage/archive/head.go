@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+const (
+	// headName sorts first, so that a copy which goes by name and is cut short has it.
+	headName = "0-newest"
+	// currentFor is how long a head shows that the archive has not gone on without it.
+	currentFor = 2 * idleInterval
+
+	stepHead vfs.Step = "archive.head"
+)
+
+// A head says how far an archive went, so that a copy without its newest files can be told from a whole one.
+type head struct {
+	newest file
+	// complete is a time by which every acknowledged write is in that file or an earlier one.
+	complete time.Time
+}
+
+type storedHead struct {
+	File     string    `json:"file"`
+	Complete time.Time `json:"complete"`
+}
+
+func (h head) write(dir string) error {
+	text, err := json.Marshal(storedHead{h.newest.name(), h.complete})
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(stepHead, filepath.Join(dir, headName), append(text, '\n'))
+}
+
+func readHead(dir string) (head, error) {
+	text, err := vfs.ReadFile(filepath.Join(dir, headName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return head{}, fmt.Errorf("it lacks the file %s, which says where it ends", headName)
+	} else if err != nil {
+		return head{}, err
+	}
+	return decodeHead(text)
+}
+
+func decodeHead(text []byte) (head, error) {
+	var stored storedHead
+	err := json.Unmarshal(text, &stored)
+	if newest, ok := parseName(stored.File); ok && err == nil {
+		return head{newest, stored.Complete}, nil
+	}
+	return head{}, fmt.Errorf("the file %s, which says where it ends, is damaged", headName)
+}
+
+func (h head) current() bool { return time.Since(h.complete) <= currentFor }

@@ -1,0 +1,319 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// pointInterval is how closely a restore can meet a time.
+	pointInterval = 100 * time.Millisecond
+	// A file is closed after closeInterval, or at fullBytes. With no entries, one is written every idleInterval.
+	closeInterval = 2 * time.Second
+	fullBytes     = 32 << 20
+	idleInterval  = 30 * time.Second
+	// pieceBytes of the log are copied at a time.
+	pieceBytes = 1 << 20
+	// recallTries fruitless searches of the other replicas' logs, recallPause apart, make a gap.
+	recallTries = 4
+	recallPause = 250 * time.Millisecond
+	retryPause  = time.Second
+)
+
+// These end an era.
+var (
+	errOtherHistory = errors.New("the cluster has not gone on from the archive's last entry")
+	errNoEntries    = errors.New("no replica has the next entries")
+)
+
+// A recorder copies the replica's log to files of changes.
+type recorder struct {
+	*Archiver
+	// open describes the file in the making, whose draft is nil until it has a record.
+	open     file
+	draft    *draft
+	checksum uint32
+	pending  []byte
+	// start and history are the histories before and after the open file's entries.
+	start, history epoch.History
+	// closed is when the last file was. It is zero when the next must be written even if it is empty.
+	closed time.Time
+	// unannounced is the last closed file, until the head names it.
+	unannounced file
+}
+
+func (r *recorder) run(ctx context.Context) {
+	for !r.Ready() {
+		if !wait.Sleep(ctx, pointInterval) {
+			return
+		}
+	}
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for {
+		err := r.record(ctx)
+		if r.dropDraft(); ctx.Err() != nil {
+			return
+		}
+		complaints.Do(func() {
+			r.Logger.Error("cannot write to the archive, and will keep trying", "dir", r.Dir, "error", err)
+		})
+		if !wait.Sleep(ctx, retryPause) {
+			return
+		}
+	}
+}
+
+// record goes on from the files that are in the directory, until it fails or ctx ends.
+func (r *recorder) record(ctx context.Context) error {
+	err := r.resume()
+	for ; ctx.Err() == nil; err = r.recordFile(ctx) {
+		if errors.Is(err, errOtherHistory) || errors.Is(err, errNoEntries) || errors.Is(err, vfs.ErrDamaged) || errors.Is(err, vfs.ErrVersion) {
+			r.gaps.Inc()
+			r.Logger.Warn("the archive has a gap: it begins a new era, with a new base", "after", r.open.end.String(), "reason", err)
+			err = r.beginEra()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recorder) resume() error {
+	files, err := list(r.Dir)
+	if err != nil {
+		return err
+	}
+	r.open, _ = files.last(func(f file) bool { return f.owner == r.owner })
+	last, ok := files.last(func(f file) bool { return f.kind == kindChanges && f.sameEra(r.open) })
+	if !ok || last.cluster != r.Store.Identity().Cluster {
+		return r.beginEra()
+	}
+	content, err := readChanges(r.Dir, last)
+	if err == nil {
+		r.startAfter(last, content.historyAt(last.end.Index))
+	}
+	return err
+}
+
+// beginEra goes on from the replica's present state.
+func (r *recorder) beginEra() error {
+	point, history, err := r.present()
+	if err == nil {
+		era := max(r.open.era, r.era.Load()) + 1
+		r.startAfter(file{kind: kindChanges, cluster: r.Store.Identity().Cluster, owner: r.owner, era: era, end: point}, history)
+	}
+	return err
+}
+
+func (r *recorder) startAfter(last file, history epoch.History) {
+	r.dropDraft()
+	r.open, r.start, r.history, r.closed = last, history, history, time.Time{}
+	r.open.after = last.end.Index
+	r.era.Store(last.era) // before saved, for writeBase
+	r.saved.Store(last.end.Index)
+}
+
+// present reads the clock last, so that no write in the point is later than its time.
+func (r *recorder) present() (Point, epoch.History, error) {
+	view := r.Store.Backend.Pin()
+	defer view.Release()
+	history, err := state.Epochs(view)
+	return Point{Index: view.Mark().Index, Revision: view.Mark().Revision, Time: now()}, history.Recent(), err
+}
+
+// requireOneHistory fails unless the replica has all that is recorded. It has caught up once,
+// so an archive that is ahead has entries which the cluster has lost.
+func (r *recorder) requireOneHistory() error {
+	relation := epoch.Compare(r.Store.DigestedFor(r.Store.History(), r.history), r.history)
+	if relation != epoch.Equal && relation != epoch.Behind {
+		return fmt.Errorf("%w: that is %v", errOtherHistory, relation)
+	}
+	return nil
+}
+
+// paused reports whether the replica's state is in dispute. Its log is held meanwhile.
+func (r *recorder) paused() bool {
+	disputed := r.Store.Disputed()
+	if disputed {
+		r.doubted.Store(true)
+	}
+	return disputed
+}
+
+// recordFile covers one closeInterval.
+func (r *recorder) recordFile(ctx context.Context) error {
+	for due := time.Now().Add(closeInterval); !r.closed.IsZero() && time.Now().Before(due) && wait.Beat(ctx, pointInterval) && !r.paused(); {
+		if err := r.catchUp(ctx); err != nil {
+			return err
+		}
+	}
+	asked := now()
+	committed, unconfirmed := r.Committed()
+	if unconfirmed == nil {
+		applying, cancel := context.WithTimeout(ctx, closeInterval)
+		unconfirmed = r.Store.Applier.Await(applying, committed)
+		cancel()
+	}
+	if r.paused() {
+		r.closed = time.Time{} // so that the next file brings a base
+		wait.Sleep(ctx, retryPause)
+		return nil
+	}
+	if err := r.catchUp(ctx); err != nil {
+		return err
+	}
+	if r.open.end.Index > r.open.after || r.closed.IsZero() || unconfirmed == nil && time.Since(r.closed) >= idleInterval {
+		if err := r.closeFile(); err != nil {
+			return err
+		}
+	}
+	if unconfirmed != nil {
+		return nil
+	}
+	return r.confirm(asked)
+}
+
+// confirm learns that the closed files have every write that was acknowledged by a time.
+func (r *recorder) confirm(complete time.Time) error {
+	if r.unannounced != (file{}) {
+		if err := (head{r.unannounced, complete}).write(r.Dir); err != nil {
+			return err
+		}
+	}
+	r.unannounced = file{}
+	r.recorded.Store(complete.UnixMilli())
+	return nil
+}
+
+// catchUp copies all that has been applied, and notes the point.
+func (r *recorder) catchUp(ctx context.Context) error {
+	goal, history, err := r.present()
+	if err = cmp.Or(err, r.requireOneHistory()); err != nil || goal.Index <= r.open.end.Index {
+		return err
+	}
+	for fruitless := 0; r.open.end.Index < goal.Index; {
+		before := r.open.end.Index
+		entries, err := r.Store.Log.Entries(before+1, goal.Index+1, pieceBytes)
+		if errors.Is(err, raft.ErrCompacted) {
+			err = r.recall(ctx, goal.Index)
+		} else if err == nil {
+			err = r.add(entries)
+		}
+		switch err = cmp.Or(err, r.requireOneHistory()); {
+		case err != nil:
+			return err
+		case r.open.end.Index > before:
+			fruitless = 0
+		case fruitless+1 == recallTries && r.open.end.Index > r.open.after:
+			return cmp.Or(r.closeFile(), errNoEntries)
+		case fruitless+1 == recallTries:
+			return errNoEntries
+		case !wait.Sleep(ctx, recallPause):
+			return ctx.Err()
+		default:
+			fruitless++
+		}
+	}
+	r.open.end.Revision, r.history, r.pending = goal.Revision, history, appendPoint(r.pending, goal)
+	return r.flush()
+}
+
+// recall takes from other replicas what a crash or a swap has kept out of this one's log. Only a failure to write is an error.
+func (r *recorder) recall(ctx context.Context, through uint64) (err error) {
+	missed := r.Recall(ctx, r.history, func(entries []*raftpb.Entry) bool {
+		err = r.add(entries[:min(uint64(len(entries)), through-r.open.end.Index)])
+		return err == nil && r.open.end.Index < min(through, r.Store.FirstIndex()-1)
+	})
+	if missed != nil {
+		r.Logger.Debug("cannot get older entries for the archive", "error", missed)
+	}
+	return err
+}
+
+func (r *recorder) add(entries []*raftpb.Entry) error {
+	if r.draft != nil && r.draft.size >= fullBytes {
+		if err := r.closeFile(); err != nil {
+			return err
+		}
+	}
+	for _, e := range entries {
+		r.pending = appendEntry(r.pending, e)
+	}
+	r.history = extend(r.history, entries)
+	if r.open.end.Index += uint64(len(entries)); len(r.pending) < pieceBytes/2 {
+		return nil
+	}
+	return r.flush()
+}
+
+func (r *recorder) flush() (err error) {
+	if r.draft == nil {
+		d, err := r.newDraft(kindChanges)
+		if err != nil {
+			return err
+		}
+		r.draft, r.checksum = d, 0
+		if err := r.write(appendHeader(nil, r.start)); err != nil {
+			return err
+		}
+	}
+	err = r.write(r.pending)
+	if r.pending = r.pending[:0]; cap(r.pending) > 4*pieceBytes {
+		r.pending = nil
+	}
+	return err
+}
+
+func (r *recorder) write(p []byte) error {
+	r.checksum = crc32.Update(r.checksum, castagnoli, p)
+	_, err := r.draft.Write(p)
+	return err
+}
+
+func (r *recorder) closeFile() error {
+	// Names sort in the order of writing, even if the clock goes back.
+	if r.open.end.Time = r.open.end.Time.Add(time.Millisecond); now().After(r.open.end.Time) {
+		r.open.end.Time = now()
+	}
+	r.pending = appendName(r.pending, r.open)
+	if err := r.flush(); err != nil {
+		return err
+	}
+	if err := r.write(order.AppendUint32(nil, r.checksum)); err != nil {
+		return err
+	}
+	if err := r.draft.finish(r.open); err != nil {
+		return err
+	}
+	r.unannounced = r.open
+	r.recordedBytes.Add(r.draft.size)
+	if r.dropDraft(); r.closed.IsZero() {
+		r.restarts.Add(1)
+		r.strand()
+		r.restarted.Raise()
+	}
+	r.open.after, r.start, r.closed = r.open.end.Index, r.history, time.Now()
+	r.saved.Store(r.open.after)
+	return nil
+}
+
+func (r *recorder) dropDraft() {
+	if r.draft != nil {
+		r.draft.discard()
+	}
+	r.draft, r.pending = nil, r.pending[:0]
+}

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"time"
+)
+
+// A Span is a part of history in which every point can be restored.
+type Span struct {
+	Cluster string `json:"cluster"`
+	Era     uint64 `json:"era"`
+	From    Point  `json:"from"`
+	To      Point  `json:"to"`
+}
+
+func (c catalog) spans() (spans []Span) {
+	for _, base := range c {
+		if base.kind != kindBase {
+			continue
+		}
+		span := Span{strconv.FormatUint(base.cluster, 16), base.era, base.end, c.chainFrom(base, never).end()}
+		if n := len(spans) - 1; n < 0 || spans[n].Cluster != span.Cluster || spans[n].Era != span.Era || spans[n].To.Index < span.From.Index {
+			spans = append(spans, span)
+		} else if span.To.Time.After(spans[n].To.Time) {
+			spans[n].To = span.To
+		}
+	}
+	return spans
+}
+
+// Status describes an archive. There is a gap between any two of its spans.
+type Status struct {
+	Spans []Span `json:"spans"`
+	// Complete is a time by which it has every acknowledged write. Unless that is Current, it may have gone on elsewhere.
+	Complete time.Time `json:"complete,omitzero"`
+	Current  bool      `json:"current"`
+	// Damaged says what is wrong with each file that failed its check.
+	Damaged []string `json:"damaged,omitempty"`
+}
+
+// Inspect reads every file of an archive. It also returns an error if one is damaged, or the newest point cannot be restored.
+func Inspect(ctx context.Context, dir string, progress *Progress) (Status, error) {
+	r, err := read(dir, progress)
+	if err == nil {
+		_, err = r.check(ctx, r.files)
+	}
+	if err != nil {
+		return Status{}, fmt.Errorf("cannot read %s: %w", dir, err)
+	}
+	r.forgetPruned()
+	status := Status{Spans: r.intact().spans(), Damaged: r.damage()}
+	if _, err = r.plan(ctx, Target{}); err != nil {
+		return status, err
+	}
+	if status.Complete, status.Current = r.head.complete, r.head.current(); len(status.Damaged) > 0 {
+		err = errors.New("the archive has damaged files, though its newest point can be restored")
+	}
+	return status, err
+}
+
+// forgetPruned drops the files that a running archiver has deleted since they were listed.
+func (r *reading) forgetPruned() {
+	r.files = r.files.without(func(f file) bool {
+		return errors.Is(r.faults[f], fs.ErrNotExist) && f != r.files[len(r.files)-1]
+	})
+}
