@@ -33,6 +33,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} hears that keep-alives are late, so abandoned leases outlast their TTL."}
+      - alert: SwaplineLeasesHeld
+        expr: max by (job) (swapline_lease_hold_seconds) > 0
+        labels: {severity: warning}
+        annotations: {summary: "An operator holds the leases: none expires for {{ $value | humanizeDuration }} more."}
       - alert: SwaplineTransferStuck
         expr: >-
           swapline_snapshot_transfer_size_bytes > 0

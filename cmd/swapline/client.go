@@ -2,6 +2,8 @@ package main
 
 import (
 	"crypto/tls"
+	"encoding/json"
+	"os"
 	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -31,4 +33,10 @@ func (c clientTLS) urls(endpoints []string) (urls []string) {
 		urls = append(urls, endpoint)
 	}
 	return urls
+}
+
+func printJSON[T any](value T) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
 }

@@ -25,6 +25,10 @@ type commandLine struct {
 	Init     initCommand     `cmd:"" help:"Prepare one voter to found a new store, and print the store's ID."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
+	Top      topCommand      `cmd:"" help:"Show the busiest users, addresses and prefixes."`
+	Quota    quotaCommand    `cmd:"" help:"Limit what a prefix or a user may hold."`
+	Rate     rateCommand     `cmd:"" help:"Limit the requests a second of a user, or under a prefix."`
+	Leases   leasesCommand   `cmd:"" help:"Keep leases from expiring for a while."`
 	Drain    drainCommand    `cmd:"" help:"Move the lead and the clients off a replica, and wait until it is safe to stop."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`

@@ -76,6 +76,11 @@ func forOperator(err error) error {
 	case status.Code(err) == codes.Unimplemented:
 		return errEarlierRelease
 	}
+	return inWords(err)
+}
+
+// inWords drops the code from a gRPC status.
+func inWords(err error) error {
 	return errors.New(strings.TrimPrefix(status.Convert(err).Message(), "swapline: "))
 }
 

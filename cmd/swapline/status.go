@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -12,10 +11,11 @@ import (
 )
 
 type statusCommand struct {
-	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs. Any one reports on every voter; a read replica is listed only if it is named here."`
+	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs. Any one reports on every replica."`
 	clientTLS
 	Timeout time.Duration `default:"3s" help:"How long to wait for an answer."`
 	JSON    bool          `name:"json" help:"Print JSON instead of a table."`
+	Check   bool          `help:"Also fail if the cluster cannot take writes."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -31,13 +31,18 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}
+	if err := c.print(cluster); err != nil || !c.Check {
+		return err
+	}
+	return cluster.Writable()
+}
+
+func (c *statusCommand) print(cluster status.Cluster) error {
 	if !c.JSON {
 		return cluster.WriteTable(os.Stdout)
 	}
 	for i := range cluster.Replicas {
 		cluster.Replicas[i].Traffic = nil // only the page has a use for it
 	}
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(cluster)
+	return printJSON(cluster)
 }

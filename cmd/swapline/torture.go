@@ -33,6 +33,7 @@ type tortureLoad struct {
 	BallastValue  uint16        `default:"3072" help:"Bytes in each of those values. Small ones make the index large."`
 	StaleCompares bool          `help:"Let a transaction that only compares be stale, as it is in etcd."`
 	StaleReplicas bool          `help:"Let a replica decide by an older state than it has shown, as etcd and the first release do."`
+	Guards        bool          `help:"Also write under a quota, and hold ALL of the cluster's leases for seconds at a time. Only Swapline has these."`
 }
 
 func (l tortureLoad) load() torture.Load {
@@ -40,7 +41,7 @@ func (l tortureLoad) load() torture.Load {
 		l.Seed = rand.Uint64N(1e9)
 	}
 	return torture.Load{
-		Seed: l.Seed, Rate: l.Rate, StaleCompares: l.StaleCompares, StaleReplicas: l.StaleReplicas,
+		Seed: l.Seed, Rate: l.Rate, StaleCompares: l.StaleCompares, StaleReplicas: l.StaleReplicas, Guards: l.Guards,
 		Ballast: l.BallastMiB << 20, BallastRate: l.BallastRate, BallastValue: int(l.BallastValue),
 	}
 }

@@ -19,7 +19,7 @@ type upgradeCommand struct {
 
 // rootClient has the flags for a call that needs the root role.
 type rootClient struct {
-	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs of replicas that have the new build."`
+	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs. During an upgrade, name only replicas that have the new build."`
 	rootLogin
 	Timeout time.Duration `default:"10s" help:"How long to wait for an answer."`
 }

@@ -11,5 +11,11 @@ type adminService struct{ *server }
 func (s adminService) register(registrar *rpc.Server) {
 	registrar.RegisterService(admin.Service(
 		admin.RevisionAt.Handle(s.revisionAt),
+		admin.Top.Handle(newSampler(s.server, registrar).top),
+		admin.ListEndpoints.Handle(s.listEndpoints),
+		admin.ChangeQuota.Handle(s.changeQuota),
+		admin.ListQuotas.Handle(s.listQuotas),
+		admin.HoldLeases.Handle(s.holdLeases),
+		admin.ReleaseLeases.Handle(s.releaseLeases),
 	), s)
 }

@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/api/gateway"
 	"github.com/swapline/swapline/internal/batch"
@@ -35,6 +36,7 @@ import (
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/token"
@@ -84,7 +86,7 @@ func Serve(ctx context.Context, opts Options) error {
 	s := newServer(opts)
 	pages := s.httpHandler(opts.HTTP)
 	front, err := rpc.NewServer(rpc.Options{
-		HTTP: pages, Check: s.check, MaxRequest: s.limits.RequestBytes + messageSlack,
+		HTTP: pages, Check: s.check, Observer: s.observer.ended, MaxRequest: s.limits.RequestBytes + messageSlack,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
 		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
@@ -96,7 +98,9 @@ func Serve(ctx context.Context, opts Options) error {
 	if opts.Gateway != nil {
 		s.mountGateway(pages, front, *opts.Gateway)
 	}
+	s.mountUsage(pages, front)
 	reportTraffic(front, opts.Metrics)
+	defer s.observer.log.Start()()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range opts.Listeners {
 		if listener.HTTPOnly {
@@ -140,11 +144,13 @@ func reportTraffic(front *rpc.Server, registry prometheus.Registerer) {
 type server struct {
 	replica        *replica.Replica
 	reads          *read.Reader
+	guard          *guard.Guard
 	tokens         *token.Keeper
 	tokenTTL       time.Duration
 	limits         state.Limits
 	clientCertAuth bool
 	streams        *streams
+	observer       observer
 	stopping       atomic.Bool
 	log            *slog.Logger
 }
@@ -153,12 +159,14 @@ func newServer(opts Options) *server {
 	return &server{
 		replica:        opts.Replica,
 		reads:          opts.Replica.Reads(),
+		guard:          opts.Replica.Guard(),
 		tokens:         opts.Replica.NewTokenKeeper(opts.TokenTTL),
 		tokenTTL:       opts.TokenTTL,
 		limits:         cmp.Or(opts.Limits, state.DefaultLimits),
 		clientCertAuth: opts.ClientCertAuth,
 		streams:        newStreams(opts.Replica),
 		log:            opts.Logger,
+		observer:       observer{activity.NewLog(opts.Logger), opts.ClientCertAuth, opts.Replica.PinLocal},
 	}
 }
 
@@ -211,14 +219,25 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 		return none, err
 	}
 	call := rpc.StreamOf(ctx)
-	reply, err := s.replica.Write(memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim()), s.credential(ctx), request)
-	if clients.Of(call).ResendsWrites {
+	reply, err := s.commit(memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim()), s.credential(ctx), request)
+	if s.observer.wrote(call, request, reply, err); clients.Of(call).ResendsWrites {
 		if state.ReplyWasDropped(err) {
 			return none, errDoNotResend
 		}
 		call.IfReplyIsDropped(errDoNotResend)
 	}
 	return signed[R](s, reply, err)
+}
+
+// commit takes a client's write past the guard, and through the log.
+func (s *server) commit(ctx context.Context, c state.Credential, request proto.Message) (proto.Message, error) {
+	var ticket guard.Ticket
+	if err := s.guard.Admit(ctx, &ticket, c, request); err != nil {
+		return nil, err
+	}
+	reply, err := s.replica.Write(ctx, c, request)
+	s.guard.End(&ticket, err)
+	return reply, err
 }
 
 func signed[R response](s *server, reply proto.Message, err error) (none R, _ error) {

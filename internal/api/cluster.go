@@ -9,6 +9,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
@@ -83,6 +84,7 @@ func (s clusterService) change(ctx context.Context, change state.MemberChange) (
 		return nil, replica.AsStatus(err)
 	}
 	members, err := s.replica.ChangeMembers(ctx, credential, change)
+	s.observer.changedMember(rpc.StreamOf(ctx), change, err)
 	return wireMembers(members), err
 }
 

@@ -12,13 +12,17 @@ import (
 func (s *server) mountGateway(pages *http.ServeMux, front *rpc.Server, access gateway.Access) {
 	json := gateway.New(gateway.Options{Access: access, Call: front.Call, Memory: s.replica.Memory(), MaxRequest: s.limits.RequestBytes + messageSlack})
 	for _, prefix := range gateway.Prefixes {
-		pages.HandleFunc(prefix, func(w http.ResponseWriter, r *http.Request) {
-			if _, barred := r.Context().Value(http.LocalAddrContextKey).(pagesAddress); barred {
-				http.NotFound(w, r)
-				return
-			}
-			json.ServeHTTP(w, r)
-		})
+		pages.Handle(prefix, exceptOnPagesListeners(json.ServeHTTP))
+	}
+}
+
+func exceptOnPagesListeners(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if _, barred := r.Context().Value(http.LocalAddrContextKey).(pagesAddress); barred {
+			http.NotFound(w, r)
+			return
+		}
+		serve(w, r)
 	}
 }
 

@@ -20,6 +20,8 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 			return nil, err
 		}
 		request.Serializable = true // the file has just been found current
+	} else if err := s.guard.Read(s.credential(ctx), request); err != nil {
+		return nil, err
 	}
 	if len(request.RangeEnd) > 0 && state.InKeyOrder(request) {
 		if err := s.limits.Validate(request); err != nil {
@@ -41,6 +43,12 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if state.ReadOnly(request) {
 		if err := s.awaitToken(ctx, 0); err != nil {
+			return nil, err
+		}
+		if err := s.limits.Validate(request); err != nil {
+			return nil, err
+		}
+		if err := s.guard.Read(s.credential(ctx), request); err != nil {
 			return nil, err
 		}
 		return query[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))

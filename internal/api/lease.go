@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 )
 
@@ -18,7 +19,12 @@ func (s leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequ
 }
 
 func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	return write[*pb.LeaseRevokeResponse](ctx, s.server, request)
+	large := s.observer.isLarge(request.ID)
+	reply, err := write[*pb.LeaseRevokeResponse](ctx, s.server, request)
+	if large && err == nil {
+		s.observer.revokedLarge(rpc.StreamOf(ctx), request.ID, reply.Header.Revision)
+	}
+	return reply, err
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {

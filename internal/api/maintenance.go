@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
@@ -85,7 +86,8 @@ func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.Defragment(ctx, s.credential(ctx)); err != nil {
+	err := s.replica.Defragment(ctx, s.credential(ctx))
+	if s.observer.changed(activity.Maintenance, rpc.StreamOf(ctx), err); err != nil {
 		return nil, err
 	}
 	return &pb.DefragmentResponse{Header: s.header(0)}, nil
@@ -95,7 +97,8 @@ func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLead
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.MoveLeader(ctx, request.TargetID); err != nil {
+	err := s.replica.MoveLeader(ctx, request.TargetID)
+	if s.observer.changed(activity.Members, rpc.StreamOf(ctx), err, hexID("member", request.TargetID)); err != nil {
 		return nil, err
 	}
 	return &pb.MoveLeaderResponse{Header: s.header(0)}, nil

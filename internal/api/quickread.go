@@ -29,9 +29,15 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 		return false
 	}
 	k.credential = s.credentialOf(call) // now, while the headers are in the processor's cache
-	if len(request.RangeEnd) > 0 {
+	switch decided, refusal := s.guard.QuickRead(k.credential, request); {
+	case !decided:
+		return false
+	case refusal != nil:
+		k.Answer(nil, refusal)
+		k.Deliver()
+	case len(request.RangeEnd) > 0:
 		s.reads.ReadList(paceOf(call), consistencyOf(request.Serializable), k)
-	} else if !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k) {
+	case !request.Serializable || !call.Unhurried() || !s.reads.AnswerNow(k):
 		s.reads.ReadKey(paceOf(call), consistencyOf(request.Serializable), k)
 	}
 	return true
@@ -41,6 +47,10 @@ func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) { return k.cred
 
 func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 	if reply, err = signed[*pb.RangeResponse](k.server, reply, err); err != nil {
+		if state.Denies(err) { // the log names the key
+			encoded, _ := proto.Marshal(&k.request) // it was decoded
+			k.call.KeepHead(encoded)
+		}
 		k.call.Hold(nil, err)
 	} else {
 		k.call.HoldEncoded((*state.RangeReply)(reply))

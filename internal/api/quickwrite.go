@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -31,16 +32,27 @@ func (s *server) takeSimpleWrites(registrar *rpc.Server) {
 			if command == nil || clients.Of(call).ResendsWrites {
 				return false
 			}
-			s.replica.Writes().Start(paceOf(call), call.Account(), command, &writeCall{s, call})
-			return true
+			w := &writeCall{server: s, call: call, command: command}
+			return s.guard.Start(&w.ticket, c, command, w)
 		})
 	}
 }
 
-// writeCall is a call as a [write.Caller].
+// writeCall is a call as a [guard.Waiter], and then as a [write.Caller].
 type writeCall struct {
-	server *server
-	call   *rpc.Stream
+	server  *server
+	call    *rpc.Stream
+	command state.Command
+	ticket  guard.Ticket
+}
+
+func (w *writeCall) Proceed(refusal error) {
+	if refusal == nil {
+		w.server.replica.Writes().Start(paceOf(w.call), w.call.Account(), w.command, w)
+		return
+	}
+	w.Answer(nil, refusal)
+	w.Deliver()
 }
 
 func (w *writeCall) Gone() bool { return w.call.Abandoned() }
@@ -50,6 +62,7 @@ func (w *writeCall) Context() context.Context {
 }
 
 func (w *writeCall) Answer(reply proto.Message, err error) {
+	w.server.guard.End(&w.ticket, err)
 	w.call.Hold(signed[response](w.server, reply, err))
 }
 

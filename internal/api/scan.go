@@ -49,6 +49,9 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	ctx := stream.Context()
+	if err := s.guard.Read(s.credential(ctx), request); err != nil {
+		return err
+	}
 	call := rpc.StreamOf(ctx)
 	return s.streams.serve(ctx, func() error {
 		s.streams.spare(call)

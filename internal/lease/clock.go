@@ -21,6 +21,8 @@ type clock struct {
 	slowdown  func() int
 	blindness time.Duration
 	lastRead  time.Time
+	// held is set while an operator has stopped it.
+	held bool
 	// stoppedAt is the last reading that found no leader.
 	stoppedAt time.Time
 	elapsed   time.Duration
@@ -44,7 +46,10 @@ func (c *clock) now() time.Duration {
 	read := time.Now()
 	gap := read.Sub(c.lastRead)
 	step := min(gap, longestStep)
-	if c.lastRead = read; c.hasLeader() {
+	if c.lastRead = read; c.held {
+		return c.elapsed
+	}
+	if c.hasLeader() {
 		c.missed += gap - step
 		c.advance(stretch{step, c.slowdown()})
 	} else {

@@ -9,6 +9,7 @@
 //     drops it if there has been a renewal since, so a stale timer is harmless.
 //  3. Every lease in the file has a timer, or a rebuild is under way that will
 //     give it one.
+//  4. During a hold the clock stands still. The state machine drops expiries then too.
 package lease
 
 import (
@@ -65,8 +66,10 @@ type TimerOptions struct {
 	LateSomewhere func() bool
 	// Stamp and Expire propose [state.StampLeases] and the end of these leases, and wait until that is applied. Several calls may run at once.
 	Stamp, Expire func(context.Context, []state.LeaseStamp) error
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// CountDown does the same for a change of the hold.
+	CountDown func(context.Context, state.Command) error
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
@@ -83,6 +86,7 @@ type Timers struct {
 	running table
 	rebuild *rebuild // nil unless one is under way
 	era     uint32   // counts the loans
+	hold    hold
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -108,6 +112,9 @@ func NewTimers(opts TimerOptions) *Timers {
 		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
 	}
 	t.clock = clock{hasLeader: opts.HasLeader, slowdown: t.slowdown, blindness: opts.Blindness, lastRead: time.Now()}
+	t.hold.log = opts.Logger
+	declare.GaugeFunc("swapline_lease_hold_seconds", "What is left of the hold that keeps leases from expiring, or 0.",
+		func() float64 { left, _ := t.HoldLeft(); return left.Seconds() })
 	declare.GaugeFunc("swapline_leases", "Leases being timed.",
 		func() float64 { return float64(t.count()) })
 	return t
@@ -167,6 +174,8 @@ func (t *Timers) Run(ctx context.Context) {
 		case err != nil:
 			t.opts.Logger.Warn("cannot read the leases; trying again", "error", err)
 			next = time.After(checkInterval)
+		case t.tendHold(ctx):
+			next = time.After(checkInterval)
 		case t.expireDue(ctx):
 			next = time.After(cutoffPause)
 		case t.count() > 0:
@@ -210,7 +219,12 @@ func (t *Timers) finishRebuild() error {
 	}
 	view := t.opts.Pin()
 	defer view.Release()
-	err := state.Leases(view, func(stored state.LeaseChange) {
+	held, err := state.LeaseHold(view)
+	if err != nil {
+		return err
+	}
+	t.ObserveHold(held)
+	err = state.Leases(view, func(stored state.LeaseChange) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.rebuild == mine && !mine.observed[stored.ID] {

@@ -59,7 +59,7 @@ func (r renewals) wireMember() {
 		LateSomewhere: func() bool { return r.health.Late(health.LateRenewals) != health.Nowhere },
 		Blindness:     blindBeats * r.config.HeartbeatInterval,
 		Progress:      func() (uint64, uint64) { return r.store.Applier.Applied(), r.node.Status().Committed },
-		Stamp:         r.stampLeases, Expire: r.expire, Logger: r.config.Logger, Metrics: r.config.Metrics,
+		Stamp:         r.stampLeases, Expire: r.expire, CountDown: r.proposeChore, Logger: r.config.Logger, Metrics: r.config.Metrics,
 	})
 	r.timers.Rebuild()
 	r.heir.replica = r.Replica

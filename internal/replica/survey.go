@@ -98,6 +98,14 @@ func (r *Replica) report() status.Replica {
 	if r.archiver != nil {
 		report.SetArchiveLag(r.archiver.Lag())
 	}
+	if report.Role == status.Leader {
+		report.NoWrites = r.whyNoWrites()
+	}
+	if r.timers != nil {
+		if left, held := r.timers.HoldLeft(); held {
+			report.LeaseHoldSeconds = int64(left/time.Second) + 1
+		}
+	}
 	if r.config.Gatherer != nil {
 		report.Traffic = status.Measure(r.config.Gatherer)
 	}
@@ -126,6 +134,23 @@ func (s Status) role() status.Role {
 		return status.Leader
 	}
 	return status.Follower
+}
+
+// whyNoWrites is for a leader.
+func (r *Replica) whyNoWrites() string {
+	switch {
+	case !r.health.Quorate():
+		return "the leader does not hear a majority"
+	case r.store.Disputed():
+		return "the voters' states differ"
+	case r.Outdated():
+		return "its version has yet to be raised"
+	case len(r.quota.Alarms(pb.AlarmType_CORRUPT)) > 0:
+		return "there is a CORRUPT alarm"
+	case len(r.quota.Alarms(pb.AlarmType_NOSPACE)) > 0:
+		return "there is a NOSPACE alarm"
+	}
+	return ""
 }
 
 func (r *Replica) problems(s Status) (problems []string) {

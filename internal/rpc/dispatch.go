@@ -153,7 +153,7 @@ func (s *Stream) startUnary(request []byte) {
 	if !s.admit(len(request)) {
 		return
 	}
-	c.tally.countReceived(s.method, request)
+	s.noteReceived(request)
 	m, small := s.method, request[0] == 0 && len(request) <= maxInlineRequest
 	if m.offers(request, c.parser.wait) {
 		c.parser.offered++
@@ -165,6 +165,9 @@ func (s *Stream) startUnary(request []byte) {
 			return
 		}
 		s.inline = false
+	}
+	if request[0] == 0 {
+		s.keepHead(request[prefixSize:])
 	}
 	class, wait := m.class, c.parser.wait
 	// Finding the class costs a second decoding, so it is left until it matters.

@@ -147,7 +147,7 @@ func (s *Stream) refusal() error {
 // onEnd tells the handler that the call is over.
 func (s *Stream) onEnd() {
 	if s.method != nil {
-		s.conn.tally.countEnd(s)
+		s.noteEnd()
 	}
 	if s.cancel != nil {
 		s.cancel()

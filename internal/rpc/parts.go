@@ -30,7 +30,7 @@ func (s *Stream) BeginMessage(size int, head []byte) error {
 		return s.endError()
 	}
 	s.partsDue = size - len(head)
-	s.conn.tally.countSent(s.method, 1, size)
+	s.noteSent(1, size)
 	s.write(b)
 	return nil
 }

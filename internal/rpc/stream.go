@@ -35,9 +35,10 @@ type Stream struct {
 
 	// Guarded by conn.mu.
 	cancel      context.CancelFunc
-	ifDropped   error // see IfReplyIsDropped
-	parked      bool  // admitted, and with no goroutine now
-	requestSize int   // for the budget
+	head        *requestHead // see Call.Head
+	ifDropped   error        // see IfReplyIsDropped
+	parked      bool         // admitted, and with no goroutine now
+	requestSize int          // for the budget
 }
 
 // StreamOf returns the stream that a handler's context belongs to, or nil.
@@ -160,7 +161,7 @@ func (s *Stream) send(b *buffer, messages int) error {
 		return s.endError()
 	}
 	c.ride.others = true
-	c.tally.countSent(s.method, messages, len(b.bytes)-messages*prefixSize)
+	s.noteSent(messages, len(b.bytes)-messages*prefixSize)
 	s.write(b)
 	s.settleClaim()
 	return nil
@@ -223,7 +224,7 @@ func (s *Stream) awaitMessage() ([]byte, error) {
 		s.end(err)
 		return nil, err
 	}
-	s.conn.tally.countReceived(s.method, message)
+	s.noteReceived(message)
 	return message, nil
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/quota"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -36,6 +38,14 @@ type Effects struct {
 	MigrationChanged bool
 	// Work is what the commands have counted, in the units of [LongWork].
 	Work int64
+	// Writers are the users whose requests were authorised.
+	Writers Writers
+	// RatesChanged is set if a [quota.Rate] may have changed.
+	RatesChanged bool
+	// Hold, unless it is nil, is the lease hold as it has been changed.
+	Hold *Hold
+	// Quotas is made when it is first needed. Passing it on from batch to batch saves measuring again.
+	Quotas *quota.Ledger
 
 	endedJobs []endedJob
 }
@@ -61,6 +71,9 @@ type update struct {
 }
 
 func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) update {
+	if fx.Quotas == nil {
+		fx.Quotas = new(quota.Ledger)
+	}
 	q := query{keyspace: keyspaceOf(b), ctx: context.Background()}
 	return update{query: q, batch: b, effects: fx, index: index, base: q.revision, wantReply: wantReply}
 }
@@ -95,6 +108,7 @@ func applyWithin(limit int64, b *backend.Batch, index, term uint64, cmd Command,
 }
 
 func (u *update) run(term uint64, cmd Command) (Result, error) {
+	u.effects.Quotas.Begin(u.index)
 	var result Result
 	if term != u.batch.Mark().Term {
 		if err := recordEpoch(u.batch, cmd.Epoch(u.index, term)); err != nil {
@@ -112,6 +126,7 @@ func (u *update) run(term uint64, cmd Command) (Result, error) {
 			return Result{}, err
 		}
 	}
+	u.effects.Quotas.End()
 	u.effects.Work += u.work
 	u.batch.SetMark(backend.Mark{Index: u.index, Term: term, Revision: u.revision, Floor: u.floor})
 	result.Index, result.Revision = u.index, u.revision
@@ -167,9 +182,17 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.nameStore(e.body)
 	case kindEnrol:
 		err = u.enrol(e.body)
+	case kindChangeQuota:
+		err = u.changeQuota(e.body)
+	case kindHoldLeases:
+		err = u.changeHold(e.body)
+	case kindListQuotas:
+		err = schema.ErrUnknownRequest
 	case kindMigrate:
+		u.effects.Quotas.Forget()
 		err = u.migrate(e.body)
 	case kindMirrorChanges, kindMirrorLeases, kindMirrorAccounts:
+		u.effects.Quotas.Forget() // these write past it
 		err = u.mirror(e)
 	case kindMembers:
 		result.Members, err = u.changeMembers(e.body)
@@ -190,6 +213,7 @@ func (u *update) request(e envelope, result *Result) error {
 	if err := authorize(u.r, u.caller, req); err != nil {
 		return err
 	}
+	u.effects.Writers.note(u.caller.Name())
 	return u.perform(req, e, result)
 }
 

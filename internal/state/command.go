@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -81,7 +82,12 @@ func (c Command) Compacts() bool { return c.kind() == kindCompact || c.kind() ==
 // known reports whether this build can apply c, which must have its prefix.
 func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c[1]).since()) }
 
-func (c Command) open() (envelope, error) {
+func (c Command) open() (envelope, error) { return c.unseal(true) }
+
+// openBody is open without the credential, which takes an allocation.
+func (c Command) openBody() (envelope, error) { return c.unseal(false) }
+
+func (c Command) unseal(withCredential bool) (envelope, error) {
 	if len(c) < commandPrefix {
 		return envelope{}, schema.ErrMalformed
 	}
@@ -94,7 +100,9 @@ func (c Command) open() (envelope, error) {
 	if e.kind == kindBoundedTxn || e.kind == kindManyOpsTxn {
 		e.kind, e.bounded, e.manyOps = kindTxn, true, e.kind == kindManyOpsTxn
 	}
-	e.credential = Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())}
+	if token, name := d.Bytes(), d.Bytes(); withCredential {
+		e.credential = Credential{Token: string(token), CommonName: string(name)}
+	}
 	if c[2]&flagServer != 0 {
 		e.credential = Server
 	}
@@ -193,7 +201,7 @@ func ChangeMembers(c Credential, change MemberChange) Command {
 	return append(envelope{kind: kindMembers, credential: c}.seal(len(body)), body...)
 }
 
-func encodeJSON[T MemberChange | []Member](v T) []byte {
+func encodeJSON[T MemberChange | []Member | quota.Change | quota.Report](v T) []byte {
 	b, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // these types hold only strings, integers and booleans

@@ -6,6 +6,7 @@ import (
 
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -228,6 +229,8 @@ func applyCommon(b *backend.Batch, e CommonEntry, fx *Effects) (err error) {
 	case e.Bucket != schema.MetaBucket:
 	case auth.IsSettings(e.Key):
 		fx.AuthChanged, fx.Recheck = true, []auth.Subject{{}}
+	case quota.IsRate(e.Key):
+		fx.RatesChanged = true
 	case bytes.Equal(e.Key, migrationKey):
 		fx.MigrationChanged = true
 	case bytes.Equal(e.Key, schema.ClusterVersionKey):

@@ -87,10 +87,13 @@ func (u *update) expire(body []byte) error {
 	return nil
 }
 
-// beginExpiry ends the lease of stamp i, unless it has been renewed.
+// beginExpiry ends the lease of stamp i, unless it has been renewed or leases are held.
 func (u *update) beginExpiry(leases *leaseRun, i int) error {
 	s := leases.stamps[i]
 	if l, err := leases.lease(i); l.TTL == 0 || l.Renewed != s.Renewed || l.Renewed == Unstamped {
+		return err
+	}
+	if hold, err := LeaseHold(u.r); err != nil || hold.Held() {
 		return err
 	}
 	u.dropLease(s.ID)

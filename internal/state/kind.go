@@ -55,6 +55,10 @@ const (
 	kindMirrorLeases   kind = 87
 	kindMirrorAccounts kind = 88
 	kindManyOpsTxn     kind = 89 // kindBoundedTxn, but it may have mostTxnOps
+
+	kindChangeQuota kind = 93
+	kindListQuotas  kind = 94
+	kindHoldLeases  kind = 95
 )
 
 // since returns the cluster version that brought the kind.
@@ -117,6 +121,8 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindOpenEpoch:      {},
 	kindClose:          {},
 	kindManyOpsTxn:     {},
+	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
+	kindHoldLeases:     {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

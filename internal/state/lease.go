@@ -32,6 +32,8 @@ type LeaseChange struct {
 	TTL int64 // seconds; 0 if the lease has ended
 	// OnlyStamped is set if the change is a [StampLeases], which gives the lease no more time.
 	OnlyStamped bool
+	// Owner stands for the user who was granted it: see ownerOf. It is zero if no cap counts the lease.
+	Owner uint64
 }
 
 // leaseKey is a key of leaseKeysBucket or, with a nil key, of leaseBucket.
@@ -42,15 +44,22 @@ func leaseKey(id int64, key []byte) []byte {
 func decodeLease(key, value []byte) (LeaseChange, error) {
 	d := schema.Decoder{Rest: value}
 	ttl, renewed := d.Int(), d.Uint()
+	var owner uint64
+	if len(d.Rest) > 0 {
+		owner = d.Uint()
+	}
 	if d.Bad || len(key) != leaseIDBytes {
 		return LeaseChange{}, schema.Damaged("malformed lease")
 	}
-	return LeaseChange{LeaseStamp: LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, TTL: ttl}, nil
+	return LeaseChange{LeaseStamp: LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, TTL: ttl, Owner: owner}, nil
 }
 
 func storeLease(b *backend.Batch, l LeaseChange) {
-	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(l.ID))
+	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(l.ID))
 	entry = schema.AppendInt(schema.AppendInt(entry, l.TTL), int64(l.Renewed))
+	if l.Owner != 0 { // never before QuotasSince
+		entry = schema.AppendInt(entry, int64(l.Owner))
+	}
 	b.Put(schema.LeaseBucket, entry[:leaseIDBytes:leaseIDBytes], entry[leaseIDBytes:])
 }
 
@@ -83,6 +92,12 @@ func Leases(r backend.Reader, visit func(LeaseChange)) error {
 	})
 }
 
+// LeaseHasKeys reports whether at least n keys are attached to a lease.
+func LeaseHasKeys(r backend.Reader, id int64, n int) (bool, error) {
+	err := attachedKeys(r, id, nil, func([]byte) (bool, error) { n--; return n > 0, nil })
+	return n <= 0, err
+}
+
 func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	if req.TTL > maxTTL {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
@@ -96,8 +111,12 @@ func (u *update) grant(req *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error
 	} else if job.expiring == id {
 		return nil, ErrBehindJob
 	}
+	owner, err := u.admitLease()
+	if err != nil {
+		return nil, err
+	}
 	ttl := max(req.TTL, minTTL)
-	u.setLease(LeaseChange{LeaseStamp: LeaseStamp{id, u.index}, TTL: ttl})
+	u.setLease(LeaseChange{LeaseStamp: LeaseStamp{id, u.index}, TTL: ttl, Owner: owner})
 	return &pb.LeaseGrantResponse{Header: u.header(), ID: id, TTL: ttl}, nil
 }
 
@@ -158,7 +177,7 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 
 // renewLease returns a TTL of 0 for an unknown lease.
 func (u *update) renewLease(s LeaseStamp) (ttl int64, _ error) {
-	value, err := u.batch.Recall(schema.LeaseBucket, uint64(s.ID), make([]byte, 0, 16))
+	value, err := u.batch.Recall(schema.LeaseBucket, uint64(s.ID), make([]byte, 0, 24))
 	if value == nil {
 		return 0, err
 	}
@@ -168,7 +187,7 @@ func (u *update) renewLease(s LeaseStamp) (ttl int64, _ error) {
 	case l.Renewed == s.Renewed:
 		u.effects.Leases = append(u.effects.Leases, l)
 	default:
-		u.setLease(LeaseChange{LeaseStamp: s, TTL: l.TTL})
+		u.setLease(LeaseChange{LeaseStamp: s, TTL: l.TTL, Owner: l.Owner})
 	}
 	return l.TTL, err
 }
@@ -207,6 +226,7 @@ func (u *update) deleteKeysOf(id int64, keys keySource, from []byte) error {
 }
 
 func (u *update) dropLease(id int64) {
+	u.releaseLease(id)
 	u.batch.Delete(schema.LeaseBucket, leaseKey(id, nil))
 	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})
 }

@@ -92,8 +92,15 @@ func (q *query) answer(req proto.Message) (proto.Message, error) {
 	switch req := req.(type) {
 	case *pb.RangeRequest:
 		return q.rangeKeys(req)
+	case *pb.PutRequest:
+		return nil, q.tryWrite(req)
 	case *pb.TxnRequest:
+		if !ReadOnly(req) {
+			return nil, q.tryWrite(req)
+		}
 		return q.readOnlyTxn(req)
+	case *quotaListRequest:
+		return q.listQuotas()
 	case *pb.LeaseTimeToLiveRequest:
 		return q.timeToLive(req)
 	case *pb.LeaseKeepAliveRequest:

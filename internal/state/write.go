@@ -16,7 +16,7 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 	o := outcome{request: req, base: u.base, floor: u.floor}
 	switch req := req.(type) {
 	case *pb.PutRequest:
-		if err = u.once(0, func() error { return u.checkPut(req) }); err == nil {
+		if err = u.once(0, func() error { return u.admitPut(req) }); err == nil {
 			err = u.put(req)
 		}
 	case *pb.DeleteRangeRequest:
@@ -24,6 +24,9 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 	case *pb.TxnRequest:
 		if o.branch, err = u.choose(req); err == nil && bounded {
 			err = u.checkCopies(o.branch)
+		}
+		if err == nil {
+			err = u.once(0, func() error { return u.checkQuotas(nil, o.branch) })
 		}
 		if err == nil {
 			err = o.branch.each(u.txnOp)
@@ -44,6 +47,9 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 
 // change makes next the version after old, in the command's revision.
 func (u *update) change(old, next *version) error {
+	if err := u.account(next); err != nil {
+		return err
+	}
 	u.revision = u.base + 1
 	next.at = locator{u.revision, u.changes}
 	u.changes++
@@ -68,6 +74,13 @@ func (k keyspace) checkPut(req *pb.PutRequest) error {
 		return rpctypes.ErrGRPCKeyNotFound
 	}
 	return err
+}
+
+func (u *update) admitPut(req *pb.PutRequest) error {
+	if err := u.checkPut(req); err != nil {
+		return err
+	}
+	return u.checkQuotas(req, branch{})
 }
 
 // put performs a request that has passed checkPut.

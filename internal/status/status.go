@@ -6,6 +6,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,12 +45,14 @@ type Replica struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	Zone string `json:"zone,omitempty"`
+	// Unasked is set for a read replica that gave no account of itself. It has none of the fields below.
+	Unasked bool `json:"unasked,omitempty"`
 	// LeaderPriority is the setting of that name.
 	LeaderPriority uint16 `json:"leaderPriority,omitempty"`
 	Version        string `json:"version,omitempty"`
 	Term           uint64 `json:"term"`
 	Applied        uint64 `json:"applied"`
-	Lag            uint64 `json:"lag"` // entries behind the furthest replica
+	Lag            uint64 `json:"lag"` // entries behind the furthest member
 	Revision       int64  `json:"revision"`
 
 	// ClusterVersion is the cluster's version as far as the replica knows, and
@@ -58,6 +61,11 @@ type Replica struct {
 	NewestClusterVersion compat.Version `json:"newestClusterVersion,omitempty"`
 	// Hold says what keeps ClusterVersion from rising, if an operator does.
 	Hold Hold `json:"hold,omitempty"`
+
+	// LeaseHoldSeconds is what is left of a hold on leases.
+	LeaseHoldSeconds int64 `json:"leaseHoldSeconds,omitempty"`
+	// NoWrites says why a leader cannot take writes, if it cannot.
+	NoWrites string `json:"noWrites,omitempty"`
 
 	FileBytes  int64 `json:"fileBytes"`
 	InUseBytes int64 `json:"inUseBytes"`
@@ -112,11 +120,29 @@ func (c *Cluster) Add(replicas ...Replica) {
 
 	var furthest uint64
 	for _, r := range c.Replicas {
-		furthest = max(furthest, r.Applied)
-	}
-	for i, r := range c.Replicas {
-		if r.Role != Unreachable {
-			c.Replicas[i].Lag = furthest - r.Applied
+		if r.Role != ReadReplica { // those are asked later
+			furthest = max(furthest, r.Applied)
 		}
 	}
+	for i, r := range c.Replicas {
+		if r.answered() {
+			c.Replicas[i].Lag = furthest - min(r.Applied, furthest)
+		}
+	}
+}
+
+func (r Replica) answered() bool { return r.Role != Unreachable && !r.Unasked }
+
+// Writable returns why the cluster cannot take writes, if it cannot.
+func (c Cluster) Writable() error {
+	leader := Replica{NoWrites: "no leader answers"}
+	for _, r := range c.Replicas {
+		if r.Role == Leader && r.Term >= leader.Term {
+			leader = r
+		}
+	}
+	if leader.NoWrites != "" {
+		return fmt.Errorf("the cluster cannot take writes: %s", printable(leader.NoWrites))
+	}
+	return nil
 }

@@ -27,7 +27,7 @@ func (c Cluster) WriteTable(w io.Writer) error {
 	var problems strings.Builder
 	for _, r := range c.Replicas {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s", printable(r.Name), printable(r.ID), printable(string(r.Role)), zoneCell(r.Zone))
-		if r.Role == Unreachable {
+		if !r.answered() {
 			fmt.Fprintln(table, "-\t-\t-\t-\t-\t-\t-")
 			continue
 		}
@@ -69,6 +69,9 @@ func (c Cluster) crowdedZone() string {
 }
 
 func (c Cluster) describeHolds(w io.Writer) {
+	if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.LeaseHoldSeconds > 0 }); i >= 0 {
+		fmt.Fprintf(w, "No lease expires for %v, or until `swapline leases release`.\n", time.Duration(c.Replicas[i].LeaseHoldSeconds)*time.Second)
+	}
 	for _, hold := range []Hold{HeldByCommand, HeldByFlag} {
 		if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.Hold == hold }); i >= 0 {
 			fmt.Fprintf(w, "The cluster's version is held at %d by `%s`, until `swapline upgrade finish`.\n", c.Replicas[i].ClusterVersion, hold)

@@ -106,6 +106,7 @@ type Hub struct {
 	current  *cohort // the watchers that are not behind
 	streams  map[*Stream]struct{}
 	watchers int
+	holders  holders
 	late     cohorts // the watchers that are behind, and not known to lack room
 	outside  outsiders
 	shelf    shelf
@@ -131,6 +132,7 @@ func NewHub(opts Options) *Hub {
 		streams:     map[*Stream]struct{}{},
 		doubted:     map[*Stream]struct{}{},
 		dependents:  dependents{},
+		holders:     holders{},
 		outside:     outsiders{pauses: map[*Stream]*pause{}, reached: wait.NewSignal()},
 		watcherPool: memory.NewPool(memory.Budget(allWatcherBytes)),
 	}
@@ -340,6 +342,7 @@ func (h *Hub) add(w *watcher) {
 	w.stream.watchers[w.id] = w
 	w.stream.account.Add(w.bytes())
 	h.watchers++
+	h.holders.count(w, 1)
 	h.metrics.watchers.Inc()
 	if w.prevKV {
 		h.wantPrevKV++
@@ -363,6 +366,7 @@ func (h *Hub) remove(w *watcher) {
 		delete(h.doubted, w.stream)
 	}
 	h.watchers--
+	h.holders.count(w, -1)
 	w.stream.account.Add(-w.bytes())
 	h.metrics.watchers.Dec()
 	if w.prevKV {

@@ -78,6 +78,7 @@ type watcher struct {
 	// firstProgress is the lowest revision that progress may report: a client
 	// resumes from there, and must not be moved back before its start.
 	firstProgress int64
+	holder        *holder // nil while authentication is off
 }
 
 // Open starts a stream. The caller passes it each request, and closes it.
@@ -175,7 +176,7 @@ func (s *Stream) mayCreate(judged verdict, w *watcher) error {
 	if !s.account.Affords(w.bytes()) {
 		return errTooManyWatchers
 	}
-	return nil
+	return s.hub.checkCap(judged.credential, w)
 }
 
 func (s *Stream) freeID() int64 {

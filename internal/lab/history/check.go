@@ -37,6 +37,7 @@ func Check(h *History) *Report {
 	c.checkLatency()
 	c.checkWatches()
 	c.checkLeases()
+	c.checkQuotas()
 	c.checkAppliedIndex()
 	c.checkHashes()
 	c.checkRecovery()

@@ -49,6 +49,7 @@ func (c *checker) checkLeases() {
 	for id, revision := range c.leaseEnds {
 		leases.of(id).foundGone(c.seen.reached(revision))
 	}
+	c.checkHolds(leases)
 	for id, l := range leases {
 		if l.gone == never {
 			continue

@@ -53,6 +53,8 @@ type Record struct {
 	Watch    *Watch   `json:",omitzero"`
 	Lease    *Lease   `json:",omitzero"`
 	Rights   *Rights  `json:",omitzero"`
+	Quota    *Quota   `json:",omitzero"`
+	Hold     *Hold    `json:",omitzero"`
 	Hash     *Hash    `json:",omitzero"`
 	Fault    *Fault   `json:",omitzero"`
 	Compact  int64    `json:",omitzero"` // the revision asked for

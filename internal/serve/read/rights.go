@@ -3,7 +3,6 @@ package read
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,17 +16,11 @@ import (
 // judgePause spaces the attempts to establish a new watcher's rights.
 const judgePause = 100 * time.Millisecond
 
-// provisional lists the errors that a newer state might not give.
-var provisional = []error{
-	rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
-	rpctypes.ErrGRPCUserNotFound, rpctypes.ErrGRPCFutureRev,
-}
-
 // Provisional reports whether a serializable read's error must be confirmed by a
 // linearizable one. The client may know of a grant or a revision from another
 // replica, and would not ask again.
 func Provisional(err error) bool {
-	return err != nil && slices.ContainsFunc(provisional, func(p error) bool { return errors.Is(err, p) })
+	return state.Denies(err) || errors.Is(err, rpctypes.ErrGRPCFutureRev)
 }
 
 // A call that only this replica can carry out, such as a watch or a defragmentation,

@@ -45,6 +45,9 @@ func (a settings) claimantIn(token string) (*Principal, error) {
 // MayRead authorises reading or watching a range in etcd's notation.
 func (r Rights) MayRead(key, end []byte) error { return r.caller.MayRead(key, end) }
 
+// Holder returns whose rights they are. The name is empty while authentication is off.
+func (r Rights) Holder() (name string, root bool) { return r.caller.name, r.caller.root }
+
 // Sources yields the user and the roles that the rights come from. The caller
 // cannot lose the right to read until [Apply] names one of these, or everybody.
 func (r Rights) Sources(yield func(Subject) bool) {

@@ -47,6 +47,12 @@ var Invalid = Credential{Token: rejectedToken}
 // IsServer reports whether c is [Server].
 func (c Credential) IsServer() bool { return c.server }
 
+// Resembles reports whether two credentials seem to be one user's. It is quick, and checks nothing.
+func (c Credential) Resembles(other Credential) bool {
+	const compared = 16 // of the signature, in which all of a user's tokens end
+	return c.CommonName == other.CommonName && c.Token[max(len(c.Token)-compared, 0):] == other.Token[max(len(other.Token)-compared, 0):]
+}
+
 // Present makes the credential of a client's request. A token without a session is refused later,
 // and only if authentication is enabled. Bare claims count only in entries that are already in a log.
 func Present(token, commonName string) Credential {

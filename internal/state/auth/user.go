@@ -149,3 +149,20 @@ func (a *edit) revokeRole(name, role string) error {
 	a.putUser(u)
 	return nil
 }
+
+// RequireUser fails unless a user has that name.
+func RequireUser(r backend.Reader, name string) error {
+	_, err := requireUser(r, name)
+	return err
+}
+
+// EachUser visits every user, and says whether they have the root role.
+func EachUser(r backend.Reader, visit func(name string, root bool) error) error {
+	return schema.Scan(r, schema.UserBucket, schema.Span{}, func(name, _ []byte) (bool, error) {
+		u, err := requireUser(r, string(name))
+		if err != nil {
+			return false, err
+		}
+		return true, visit(string(name), u.has(rootRole))
+	})
+}

@@ -1,6 +1,7 @@
 // Polls /status and draws it. Whatever the server sends goes in as text, never as markup.
 
 const POLL_MS = 1000;
+const USAGE_MS = 5000;
 const WINDOWS_MS = [30_000, 60_000, 120_000, 300_000]; // the plots widen as samples gather
 const MAX_SWAPS = 12;
 const PLOT = { left: 48, right: 552, top: 10, bottom: 178 }; // within the viewBox
@@ -95,8 +96,8 @@ function transferCell({ transfer }) {
 }
 
 function replicaRow(r) {
-  const who = [cell("", r.name), cell("faint", r.id), cell({ leader: "good", unreachable: "bad" }[r.role] ?? "", r.role)];
-  if (r.role === "unreachable") return html("tr", {}, ...who, html("td", { colspan: 8 }));
+  const who = [cell("", r.name), cell("faint", r.id), cell({ leader: "good", unreachable: "bad" }[r.role] ?? "", r.role), cell("", r.zone ?? "–")];
+  if (r.role === "unreachable" || r.unasked) return html("tr", {}, ...who, html("td", { colspan: 8 }));
   const figures = [...[r.term, r.applied, r.lag, r.revision].map(count), size(r.fileBytes), size(r.inUseBytes), r.rate === undefined ? "–" : count(r.rate)];
   return html("tr", {}, ...who, ...figures.map((figure) => cell("number", figure)), transferCell(r));
 }
@@ -124,6 +125,56 @@ function drawSwaps(swaps) {
   show("swaps", ...(rows.length ? rows : [html("tr", {}, cell("faint", "No replica has swapped its file since it started."))]));
 }
 
+// showTable takes rows of a name and its figures.
+function showTable(id, titles, rows, ifNone) {
+  const row = (tag) => ([name, ...figures]) => html("tr", {}, html(tag, {}, name), ...figures.map((figure) => html(tag, { class: "number" }, figure)));
+  show(id, ...(rows.length ? [row("th")(titles), ...rows.map(row("td"))] : [html("tr", {}, cell("faint", ifNone))]));
+}
+
+function drawZones(replicas) {
+  const zones = [...new Set(replicas.map((r) => r.zone).filter(Boolean))].sort();
+  document.getElementById("zones-section").hidden = !zones.length;
+  showTable("zones", ["Zone", "Voters that answer", "Read replicas", "Requests/s"], zones.map((zone) => {
+    const there = replicas.filter((r) => r.zone === zone);
+    const having = (...roles) => there.filter((r) => roles.includes(r.role)).length;
+    const rate = there.reduce((sum, r) => sum + (r.rate ?? 0), 0);
+    return [having("leader") ? `${zone} (leads)` : zone, ...[having("leader", "follower"), having("read replica"), rate].map(count)];
+  }), "");
+}
+
+function drawUsage({ users, quotas, caps }) {
+  const gauge = ({ used, limit }, format) => (limit < 0 ? format(used) : html("span", { class: used >= 0.9 * limit ? "bad" : "" }, `${format(used)} of ${format(limit)}`));
+  showTable("users", ["User", "Requests/s", "Bytes/s", "Watches"],
+    users.map((u) => [u.name || html("span", { class: "faint" }, "no user"), count(u.requests), size(u.bytes), count(u.watches)]), "No requests.");
+  showTable("quotas", ["Quota", "Bytes", "Keys", "Leases"], [
+    ...quotas.map((q) => [q.quota, gauge(q.bytes, size), gauge(q.keys, count), "–"]),
+    ...caps.map((c) => [`user ${c.user}`, "–", "–", gauge(c.leases, count)]),
+  ], "No quota is set.");
+}
+
+// pollUsage keeps the token only in its own timer, so a reload logs out.
+async function pollUsage(authorization) {
+  const response = await fetch("status/usage", { headers: authorization ? { authorization } : {}, signal: AbortSignal.timeout(2 * USAGE_MS) }).catch(() => null);
+  const usage = response?.ok ? await response.json().catch(() => null) : null;
+  const denied = response?.status === 403;
+  document.getElementById("login").hidden = !denied;
+  for (const id of ["usage-note", "users", "quotas"]) show(id);
+  if (usage) drawUsage(usage);
+  else if (denied && !authorization) show("usage-note", "Users and quotas need the root role.");
+  else if (response?.status === 404) show("usage-note", "Users and quotas are shown only on a client URL.");
+  else show("usage-note", (await response?.text().catch(() => null)) ?? "This replica is not answering.");
+  if (!denied) setTimeout(pollUsage, USAGE_MS, usage ? usage.token : authorization);
+}
+
+document.getElementById("login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const form = event.target;
+  const secret = new TextEncoder().encode(`${form.elements.user.value}:${form.elements.password.value}`);
+  form.reset();
+  form.hidden = true;
+  pollUsage(`Basic ${btoa(String.fromCharCode(...secret))}`);
+});
+
 function verdict(replicas) {
   const down = replicas.filter((r) => r.role === "unreachable").length;
   if (!replicas.some((r) => r.role === "leader")) return ["bad", "No leader"];
@@ -143,7 +194,10 @@ function draw(cluster) {
   show("verdict", html("span", { class: kind }, text));
   show("replicas", ...cluster.replicas.map(replicaRow));
   show("archives", ...cluster.replicas.filter((r) => "archiveLagSeconds" in r).map((r) => html("p", {}, `The archive at ${r.name} lags by ${r.archiveLagSeconds.toFixed(1)} s.`)));
-  show("problems", ...cluster.replicas.flatMap((r) => (r.problems ?? []).map((problem) => html("li", {}, `${r.name}: ${problem}`))));
+  const hold = cluster.replicas.find((r) => r.leaseHoldSeconds)?.leaseHoldSeconds;
+  drawZones(cluster.replicas);
+  show("problems", ...(hold ? [html("li", {}, `Leases are held: none expires for ${count(hold)} s.`)] : []),
+    ...cluster.replicas.flatMap((r) => (r.problems ?? []).map((problem) => html("li", {}, `${r.name}: ${problem}`))));
   drawPlot("rate", "rate", swaps, now);
   drawPlot("latency", "p99", swaps, now);
   drawSwaps(swaps.slice(0, MAX_SWAPS));
@@ -158,3 +212,4 @@ async function poll() {
 }
 
 poll();
+pollUsage();

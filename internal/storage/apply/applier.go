@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/trouble"
@@ -88,6 +89,7 @@ type Applier struct {
 	ahead    readAhead
 	handover state.Handover
 	recorder ledger.Recorder
+	quotas   quota.Ledger
 	turn     cores.Turn // restarts when the queue empties
 
 	long      atomic.Uint64 // the index of the long command that is being applied, or zero
@@ -108,6 +110,7 @@ func (a *Applier) Ledger() *ledger.Ledger { return &a.recorder.Ledger }
 // skipTo goes on from a state whose entries were not applied here.
 func (a *Applier) skipTo(mark backend.Mark) {
 	a.recorder.SkipTo(mark)
+	a.quotas.Forget()
 	a.advance(mark.Index)
 }
 
@@ -305,7 +308,7 @@ type outcome struct {
 
 func (a *Applier) newOutcome() outcome {
 	a.recorder.Begin()
-	return outcome{recorder: &a.recorder}
+	return outcome{recorder: &a.recorder, effects: state.Effects{Quotas: &a.quotas}}
 }
 
 func (o *outcome) add(b *backend.Batch, e *Entry, apply applyFunc) error {

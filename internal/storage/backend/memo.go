@@ -11,7 +11,7 @@ const memoKeyBytes = 8
 
 type shortValue struct {
 	size  uint8
-	bytes [15]byte
+	bytes [23]byte
 }
 
 func (m *memo) forget(b Bucket, key []byte) {

@@ -35,6 +35,11 @@ type Counter interface {
 	Reader
 	// Count returns how many entries in [from, to) have a weight; see Batch.PutWeighted.
 	Count(b Bucket, from, to []byte) (int64, error)
+	// Totals is Count with the sum of the weights. It visits the changes in the range that are not yet in the file,
+	// and gives [ErrManyChanges] if there are over mostChanges.
+	Totals(b Bucket, from, to []byte, mostChanges int) (Totals, error)
+	// Weight returns one entry's, or zero.
+	Weight(b Bucket, key []byte) (uint32, error)
 	// ScanWeights is Scan with each entry's weight.
 	ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error
 }

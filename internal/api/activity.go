@@ -1,0 +1,191 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/activity"
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/api/v3electionpb"
+	"github.com/swapline/swapline/internal/api/v3lockpb"
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// maxLoggedBytes cuts whatever a client chose.
+const maxLoggedBytes = 256
+
+// An observer logs what this replica's own clients change, and their calls that go wrong.
+type observer struct {
+	log            *activity.Log
+	clientCertAuth bool
+	pin            func() *backend.View
+}
+
+// userOf returns the name that a call goes by, without checking its token.
+func (w observer) userOf(call *rpc.Stream) string {
+	switch {
+	case tokenOf(call) != "":
+		return auth.ClaimedName(tokenOf(call))
+	case w.clientCertAuth:
+		return commonName(call)
+	}
+	return ""
+}
+
+func clipped[T string | []byte](name string, text T) slog.Attr {
+	return slog.String(name, strings.Clone(string(text[:min(len(text), maxLoggedBytes)])))
+}
+
+// add logs a line that was allowed, with who made the call and what it was about.
+// A call that succeeded has proved whose it is.
+func (w observer) add(topic activity.Topic, text string, call rpc.Call, succeeded bool, more ...slog.Attr) {
+	attrs := []slog.Attr{slog.String("call", path.Base(call.Method)), w.callerOf(call, succeeded), slog.String("from", addressOf(call.Client))}
+	w.log.Add(topic, text, slices.Concat(attrs, rangeAttrs(activity.Subject(call.Method, call.Head)), more)...)
+}
+
+func rangeAttrs(key, end []byte) []slog.Attr {
+	switch {
+	case len(end) > 0:
+		return []slog.Attr{clipped("key", key), clipped("end", end)}
+	case len(key) > 0:
+		return []slog.Attr{clipped("key", key)}
+	}
+	return nil
+}
+
+func addressOf(client net.Addr) string {
+	if client == nil || client.Network() == "unix" {
+		return "unix"
+	}
+	return client.String()
+}
+
+// ended is an [rpc.Observer].
+func (w observer) ended(call rpc.Call, outcome *status.Status, took time.Duration) {
+	topic, text := activity.Slow, "a call was slow"
+	switch code := outcome.Code(); {
+	case code == codes.PermissionDenied, code == codes.Unauthenticated, code == codes.InvalidArgument:
+		topic, text = activity.Rejected, "rejected a call"
+	case code == codes.ResourceExhausted, code == codes.Unavailable && !call.Streaming: // a stream ends so whenever it is moved
+		topic, text = activity.Refused, "refused a call"
+	case took < rpc.SlowCall, call.Streaming, waitsByDesign(call.Method):
+		return
+	}
+	if !w.log.Allows(topic) {
+		return
+	}
+	more := []slog.Attr{slog.String("took", took.Round(time.Millisecond).String())}
+	if outcome.Code() != codes.OK {
+		more = append(more, clipped("error", outcome.Message()))
+	}
+	w.add(topic, text, call, outcome.Code() == codes.OK, more...)
+}
+
+func waitsByDesign(method string) bool {
+	return method == v3lockpb.Lock_Lock_FullMethodName || method == v3electionpb.Election_Campaign_FullMethodName || method == admin.Top.Path() ||
+		strings.HasPrefix(method, "/"+drainServiceName)
+}
+
+// changed logs a change that was made, or may have been.
+func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, attrs ...slog.Attr) {
+	text := "made a change"
+	switch err = replica.AsStatus(err); status.Code(err) {
+	case codes.OK:
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
+		text, attrs = "may have made a change", append(attrs, clipped("error", status.Convert(err).Message()))
+	default:
+		return
+	}
+	if w.log.Allows(topic) {
+		w.add(topic, text, call.Call(), err == nil, attrs...)
+	}
+}
+
+func hexID(name string, id uint64) slog.Attr { return slog.String(name, fmt.Sprintf("%x", id)) }
+
+func (w observer) changedMember(call *rpc.Stream, change state.MemberChange, err error) {
+	attrs := []slog.Attr{hexID("member", change.ID)}
+	if urls := change.Member.PeerURLs; len(urls) > 0 {
+		attrs = append(attrs, clipped("urls", strings.Join(urls, ",")))
+	}
+	w.changed(activity.Members, call, err, attrs...)
+}
+
+// wrote logs a write if it is of note. It names each field that it shows, so that none can be a secret.
+func (w observer) wrote(call *rpc.Stream, request, reply proto.Message, err error) {
+	account := func(attrs ...slog.Attr) { w.changed(activity.Accounts, call, err, attrs...) }
+	switch r := request.(type) {
+	case *pb.DeleteRangeRequest, *pb.TxnRequest:
+		w.deleted(call, reply)
+	case *pb.CompactionRequest:
+		w.changed(activity.Maintenance, call, err, slog.Int64("revision", r.Revision))
+	case *pb.AlarmRequest:
+		w.changed(activity.Maintenance, call, err, slog.String("action", r.Action.String()), slog.String("alarm", r.Alarm.String()))
+	case *pb.AuthEnableRequest, *pb.AuthDisableRequest:
+		w.changed(activity.Members, call, err) // where no flood of new users can hide it
+	case *pb.AuthUserAddRequest:
+		account(clipped("user", r.Name))
+	case *pb.AuthUserDeleteRequest:
+		account(clipped("user", r.Name))
+	case *pb.AuthUserChangePasswordRequest:
+		account(clipped("user", r.Name))
+	case *pb.AuthUserGrantRoleRequest:
+		account(clipped("user", r.User), clipped("role", r.Role))
+	case *pb.AuthUserRevokeRoleRequest:
+		account(clipped("user", r.Name), clipped("role", r.Role))
+	case *pb.AuthRoleAddRequest:
+		account(clipped("role", r.Name))
+	case *pb.AuthRoleDeleteRequest:
+		account(clipped("role", r.Role))
+	case *pb.AuthRoleGrantPermissionRequest:
+		account(clipped("role", r.Name), slog.String("permission", r.Perm.GetPermType().String()), clipped("key", r.Perm.GetKey()), clipped("end", r.Perm.GetRangeEnd()))
+	case *pb.AuthRoleRevokePermissionRequest:
+		account(clipped("role", r.Role), clipped("key", r.Key), clipped("end", r.RangeEnd))
+	}
+}
+
+// deleted logs a write that deleted many keys, with the revision at which they went.
+func (w observer) deleted(call *rpc.Stream, reply proto.Message) {
+	deletion, _ := reply.(*pb.DeleteRangeResponse)
+	txn, _ := reply.(*pb.TxnResponse)
+	if keys := deletion.GetDeleted() + deletedBy(txn); keys >= activity.LargeDelete && w.log.Allows(activity.Deletes) {
+		revision := cmp.Or(deletion.GetHeader(), txn.GetHeader()).GetRevision()
+		w.add(activity.Deletes, "deleted many keys", call.Call(), true, slog.Int64("keys", keys), slog.Int64("revision", revision))
+	}
+}
+
+// isLarge reports whether revoking a lease would be a large delete. Its reply does not say.
+func (w observer) isLarge(lease int64) bool {
+	view := w.pin()
+	defer view.Release()
+	large, _ := state.LeaseHasKeys(view, lease, activity.LargeDelete) // a file that cannot be read stops the replica
+	return large
+}
+
+func (w observer) revokedLarge(call *rpc.Stream, lease, revision int64) {
+	if w.log.Allows(activity.Deletes) {
+		w.add(activity.Deletes, "deleted many keys", call.Call(), true, hexID("lease", uint64(lease)), slog.Int64("revision", revision))
+	}
+}
+
+func deletedBy(txn *pb.TxnResponse) (keys int64) {
+	for _, op := range txn.GetResponses() {
+		keys += op.GetResponseDeleteRange().GetDeleted() + deletedBy(op.GetResponseTxn())
+	}
+	return keys
+}

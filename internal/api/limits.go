@@ -1,0 +1,70 @@
+package api
+
+// This file serves the calls behind `swapline quota`, `swapline rate` and `swapline leases`.
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/activity"
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/quota"
+)
+
+func (s adminService) order(ctx context.Context, command state.Command, logged ...slog.Attr) (admin.None, error) {
+	if err := s.authorizeRoot(ctx); err != nil { // the log has the last word
+		return admin.None{}, err
+	}
+	err := replica.AsStatus(s.replica.Writes().Commit(ctx, command).Err)
+	s.observer.changed(activity.Accounts, rpc.StreamOf(ctx), err, logged...)
+	return admin.None{}, err
+}
+
+func (s adminService) changeQuota(ctx context.Context, change quota.Change) (admin.None, error) {
+	if err := change.Validate(); err != nil {
+		return admin.None{}, err
+	}
+	return s.order(ctx, state.ChangeQuota(s.credential(ctx), change), describeChange(change)...)
+}
+
+func describeChange(c quota.Change) []slog.Attr {
+	switch {
+	case c.Quota != nil:
+		return []slog.Attr{clipped("prefix", c.Quota.Pattern), slog.Int64("bytes", c.Quota.Bytes), slog.Int64("keys", c.Quota.Keys)}
+	case c.Cap != nil:
+		return []slog.Attr{clipped("user", c.Cap.User), slog.Int64("leases", c.Cap.Leases), slog.Int64("watches", c.Cap.Watches)}
+	}
+	return []slog.Attr{clipped("prefix", c.Rate.Pattern), clipped("user", c.Rate.User), slog.Int64("writes", c.Rate.Writes), slog.Int64("reads", c.Rate.Reads)}
+}
+
+func (s adminService) listQuotas(ctx context.Context, _ admin.None) (json.RawMessage, error) {
+	if s.replica.Version() < state.QuotasSince { // a peer might not know the request
+		return nil, state.ErrNotUpgraded
+	}
+	reply, err := s.reads.Read(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), state.ListQuotas(), read.Linearizable)
+	if err != nil {
+		return nil, replica.AsStatus(err)
+	}
+	return state.QuotaReport(reply), nil
+}
+
+func (s adminService) holdLeases(ctx context.Context, d time.Duration) (admin.None, error) {
+	if err := state.CheckHold(d); err != nil {
+		return admin.None{}, status.Error(codes.InvalidArgument, "swapline: "+err.Error())
+	}
+	return s.order(ctx, state.HoldLeases(s.credential(ctx), d), slog.String("for", d.String()))
+}
+
+func (s adminService) releaseLeases(ctx context.Context, _ admin.None) (admin.None, error) {
+	return s.order(ctx, state.HoldLeases(s.credential(ctx), 0))
+}

@@ -1,0 +1,102 @@
+package guard
+
+import "time"
+
+const (
+	// leastUnits delay nobody.
+	leastUnits = 8
+	// A flood may make writes take slowdown times as long as without it, or leastDelay longer.
+	slowdown   = 2
+	leastDelay = 2 * time.Millisecond
+	// Probes are probeSpacing apart, or the least power of two times that which fits basesPerProbe writes in a row.
+	probeSpacing  = 500 * time.Millisecond
+	basesPerProbe = 32
+	// A probe gives the other replicas drainTime to finish their writes, and then measures for at least as long.
+	drainTime = 12 * time.Millisecond
+	// A bound that has kept nobody waiting for idleTime is lifted.
+	idleTime = 5 * time.Second
+)
+
+// A bound is how many units each user may have under way. It follows the time that writes take, in rounds.
+//
+// What they would take without the flood depends on the disks and the network, and changes. So now and
+// then it probes, with a round at leastUnits. Replicas do that at the same times of day, since each would
+// otherwise take the others' share of the flood for the cluster's own slowness. A wrong clock only loosens the bound.
+type bound struct {
+	units   int
+	base    time.Duration // what a write takes without the flood
+	probing bool
+	probeAt time.Time
+	boundAt time.Time // the end of the last round, other than a probe, that kept somebody waiting
+	round   round
+}
+
+// A round times the writes that go on after its start.
+type round struct {
+	began time.Time
+	total time.Duration
+	ended int
+	peak  int  // the most units that a user had
+	bound bool // somebody had to wait
+}
+
+func newBound(now time.Time) *bound {
+	return &bound{units: floodUnits, probing: true, boundAt: now, round: round{began: now}}
+}
+
+func (b *bound) admits(units int) bool {
+	if units > b.units || b.probing && units > leastUnits {
+		b.round.bound = true
+		return false
+	}
+	b.round.peak = max(b.round.peak, units)
+	return true
+}
+
+// observe takes a write that has just ended, and reports whether the bound is still of use.
+func (b *bound) observe(began, now time.Time) bool {
+	r := &b.round
+	if began.Before(r.began) {
+		return true
+	}
+	r.total, r.ended = r.total+now.Sub(began), r.ended+1
+	switch took, lasted := max(r.total/time.Duration(r.ended), 1), now.Sub(r.began); {
+	case b.probing && lasted >= drainTime:
+		b.endProbe(took, now)
+		*r = round{began: now}
+	case b.probing:
+	case r.bound && !now.Before(b.probeAt):
+		b.adjust(took, now)
+		b.probing, *r = true, round{began: now.Add(drainTime)}
+	case lasted >= 2*max(took, b.target()):
+		b.adjust(took, now)
+		*r = round{began: now}
+	}
+	return now.Sub(b.boundAt) < idleTime
+}
+
+func (b *bound) endProbe(took time.Duration, now time.Time) {
+	spacing := probeSpacing
+	for spacing < basesPerProbe*min(took, b.base) {
+		spacing *= 2
+	}
+	if b.base > 0 && took > b.base { // it may have met one slow sync
+		took = (took + b.base) / 2
+	}
+	b.base, b.probing, b.probeAt = took, false, now.Truncate(spacing).Add(spacing)
+}
+
+func (b *bound) adjust(took time.Duration, now time.Time) {
+	b.base = min(b.base, took)
+	switch ratio := float64(b.target()) / float64(took); {
+	case ratio < 1:
+		b.units = max(int(float64(min(b.units, 2*b.round.peak))*max(ratio, 0.5)), leastUnits)
+	case b.round.bound:
+		b.units = int(float64(b.units)*min(ratio, 2)) + 1
+	}
+	if b.round.bound {
+		b.boundAt = now
+	}
+}
+
+func (b *bound) target() time.Duration { return max(slowdown*b.base, b.base+leastDelay) }

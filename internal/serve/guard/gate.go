@@ -1,0 +1,243 @@
+package guard
+
+// Every write waits behind all that are ahead of it in the log, and so does a linearizable read. No order of
+// service can mend that. So a flood has to wait here, with only enough of it under way to keep the cluster busy.
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// A write weighs one unit, and one more for each unitBytes.
+	unitBytes = 8 << 10
+	// A user floods with floodUnits under way again and again for floodTime, or with torrentUnits at any moment.
+	// All of them may share a batch, so their number can fall to none for up to floodGap.
+	floodUnits, torrentUnits = 64, 2048
+	floodTime, floodGap      = 100 * time.Millisecond, 500 * time.Millisecond
+	// mostWaiting writes are half of the calls that a replica has. A user gets only as many as it leaves free.
+	mostWaiting = 16384
+	// longestWait is past most clients' deadlines.
+	longestWait = 5 * time.Second
+	// companyTime is how long a request shows that its user is there.
+	companyTime = 10 * time.Second
+)
+
+// A Waiter is a write that waits with no goroutine.
+type Waiter interface {
+	// Proceed gets nil once the write may go to the log, or else its refusal. It must not block.
+	Proceed(refusal error)
+	// Gone reports whether its client has given up.
+	Gone() bool
+}
+
+// A Ticket is one write's way through a Guard. Its zero value is ready for use.
+type Ticket struct {
+	share  *share // nil unless the write is under way, and has a user
+	units  int
+	since  time.Time // when it began to wait or, during a flood, went on
+	waiter Waiter
+	next   *Ticket
+}
+
+// A ticketQueue is first in, first out.
+type ticketQueue struct {
+	first, last *Ticket
+	length      int
+}
+
+func (q *ticketQueue) push(t *Ticket) {
+	if q.length++; q.first == nil {
+		q.first = t
+	} else {
+		q.last.next = t
+	}
+	q.last = t
+}
+
+func (q *ticketQueue) pop() *Ticket {
+	t := q.first
+	q.first, t.next = t.next, nil
+	q.length--
+	return t
+}
+
+func (q *ticketQueue) proceed(refusal error) {
+	for q.first != nil {
+		if w := q.pop().waiter; w.Gone() {
+			w.Proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+		} else {
+			w.Proceed(refusal)
+		}
+	}
+}
+
+// A share is what one user has at the gate.
+type share struct {
+	user    string
+	units   int // under way
+	waiting ticketQueue
+}
+
+// A gate gives every user the same bound on the writes under way, while one floods and another is there to suffer.
+type gate struct {
+	delayed prometheus.Counter
+
+	mu      sync.Mutex
+	users   map[string]*share
+	spare   []*share
+	waiting int
+	company company
+	// Some user has had floodUnits from heavySince to heavyAt.
+	heavySince, heavyAt time.Time
+	bound               *bound // nil while there is none
+}
+
+func (g *gate) meet(seen state.Writers) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.company.meet(seen, time.Now())
+}
+
+func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Waiter) {
+	if user == "" {
+		w.Proceed(nil)
+		return
+	}
+	t.units, t.waiter = 1+bytes/unitBytes, w
+	g.mu.Lock()
+	s := g.shareOf(user)
+	if g.bound == nil && s.units >= floodUnits {
+		g.suspect(s, c)
+	}
+	passes := s.waiting.length == 0 && g.hasRoom(s, t)
+	waits := !passes && s.waiting.length < mostWaiting-g.waiting
+	if passes {
+		g.pass(s, t)
+	} else if g.delayed.Inc(); waits {
+		t.since = time.Now()
+		s.waiting.push(t)
+		g.waiting++
+	}
+	g.mu.Unlock()
+	if passes {
+		w.Proceed(nil)
+	} else if !waits {
+		w.Proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+	}
+}
+
+func (g *gate) shareOf(user string) *share {
+	s := g.users[user]
+	if s != nil {
+		return s
+	}
+	if last := len(g.spare) - 1; last >= 0 {
+		s, g.spare = g.spare[last], g.spare[:last]
+	} else {
+		s = new(share)
+	}
+	s.user, g.users[user] = user, s
+	return s
+}
+
+// suspect sets a bound if a user with much under way floods, and is not alone.
+func (g *gate) suspect(s *share, c state.Credential) {
+	now := time.Now()
+	if now.Sub(g.heavyAt) > floodGap {
+		g.heavySince = now
+	}
+	switch g.heavyAt = now; {
+	case s.units < torrentUnits && now.Sub(g.heavySince) < floodTime:
+	case g.company.present(now):
+		g.bound = newBound(now)
+	default:
+		g.company.listen(s.user, c, now)
+	}
+}
+
+func (g *gate) hasRoom(s *share, t *Ticket) bool {
+	return g.bound == nil || s.units == 0 || g.bound.admits(s.units+t.units)
+}
+
+func (g *gate) pass(s *share, t *Ticket) {
+	s.units += t.units
+	if t.share, t.since = s, (time.Time{}); g.bound != nil {
+		t.since = time.Now()
+	}
+}
+
+// leave ends a write, and lets its user's next ones go on.
+func (g *gate) leave(t *Ticket) {
+	s := t.share
+	if s == nil {
+		return
+	}
+	var passed, refused ticketQueue
+	g.mu.Lock()
+	t.share, s.units = nil, s.units-t.units
+	if g.bound != nil || s.waiting.length > 0 {
+		now := time.Now()
+		if g.bound != nil && (!g.bound.observe(t.since, now) || !g.company.present(now)) {
+			g.bound = nil
+		}
+		for ; s.waiting.length > 0; g.waiting-- {
+			if next := s.waiting.first; now.Sub(next.since) > longestWait {
+				refused.push(s.waiting.pop())
+			} else if g.hasRoom(s, next) {
+				g.pass(s, next)
+				passed.push(s.waiting.pop())
+			} else {
+				break
+			}
+		}
+	}
+	if s.units == 0 {
+		delete(g.users, s.user)
+		*s, g.spare = share{}, append(g.spare, s)
+	}
+	g.mu.Unlock()
+	refused.proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+	passed.proceed(nil)
+}
+
+// company knows whether the cluster has more than one user just now: from all its writes, and from this replica's reads.
+type company struct {
+	assumed bool
+	// loner is the credential of a user who floods and seems to be alone. Only then are reads looked at.
+	loner atomic.Pointer[state.Credential]
+
+	// The gate's lock guards these.
+	last              string
+	lastAt, severalAt time.Time
+}
+
+func (c *company) meet(seen state.Writers, now time.Time) {
+	if seen.Several || seen.Last != c.last && now.Sub(c.lastAt) < companyTime {
+		if c.severalAt = now; c.loner.Load() != nil {
+			c.loner.Store(nil)
+		}
+	}
+	c.last, c.lastAt = seen.Last, now
+}
+
+func (c *company) present(now time.Time) bool { return c.assumed || now.Sub(c.severalAt) < companyTime }
+
+func (c *company) listen(user string, loner state.Credential, now time.Time) {
+	if known := c.loner.Load(); known == nil || !known.Resembles(loner) {
+		c.loner.Store(new(loner))
+		c.meet(state.Writers{Last: user}, now)
+	}
+}
+
+// awaits reports whether a read with this credential may be news. It needs no lock.
+func (c *company) awaits(reader state.Credential) bool {
+	loner := c.loner.Load()
+	return loner != nil && !loner.Resembles(reader)
+}

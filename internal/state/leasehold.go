@@ -1,0 +1,105 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// CheckHold refuses a length of hold that must be a mistake.
+func CheckHold(d time.Duration) error {
+	const shortest, longest = time.Second, 7 * 24 * time.Hour
+	if d < shortest || d > longest {
+		return fmt.Errorf("a hold cannot last %v: give a time from 1s to 168h", d)
+	}
+	return nil
+}
+
+// ErrNotHeld refuses to release leases that are not held.
+var ErrNotHeld = status.Error(codes.FailedPrecondition, "swapline: leases are not held")
+
+var leaseHoldKey = []byte("hold")
+
+// A Hold stops leases from expiring. It has no time of day: the leader times it, and logs how much is left.
+// The last one stays in the file when it has ended.
+type Hold struct {
+	// Changed counts the starts and ends of holds, up to its own.
+	Changed uint64
+	// Left is at least what remains of it, or zero once it has ended.
+	Left time.Duration
+}
+
+// Held reports whether the hold is in force.
+func (h Hold) Held() bool { return h.Left > 0 }
+
+// A holdVerb says who changes the hold, and how. The numbers are stored in the log.
+type holdVerb int64
+
+const (
+	holdCommanded holdVerb = iota // by an operator, whatever the state
+	holdCounted                   // the leader says how much is left of the same hold
+)
+
+// HoldLeases encodes an operator's hold, which replaces any other. With no time it is a release.
+func HoldLeases(c Credential, d time.Duration) Command {
+	return encodeHold(c, holdCommanded, Hold{Left: d})
+}
+
+// CountDown encodes how much is left of a hold, which may be nothing.
+func CountDown(h Hold, left time.Duration) Command {
+	return encodeHold(Server, holdCounted, Hold{Changed: h.Changed, Left: left})
+}
+
+func encodeHold(c Credential, verb holdVerb, h Hold) Command {
+	return h.append(schema.AppendInt(envelope{kind: kindHoldLeases, credential: c}.seal(32), int64(verb)))
+}
+
+func (h Hold) append(b []byte) []byte {
+	return schema.AppendInt(schema.AppendInt(b, int64(h.Changed)), int64(h.Left))
+}
+
+func decodeHold(d *schema.Decoder) Hold { return Hold{d.Uint(), time.Duration(d.Int())} }
+
+// LeaseHold returns the last hold, or the zero Hold.
+func LeaseHold(r backend.Reader) (Hold, error) {
+	stored, err := r.Get(schema.MetaBucket, leaseHoldKey)
+	if stored == nil {
+		return Hold{}, err
+	}
+	d := schema.Decoder{Rest: stored}
+	if h := decodeHold(&d); !d.Bad {
+		return h, nil
+	}
+	return Hold{}, schema.Damaged("malformed lease hold")
+}
+
+func (u *update) changeHold(body []byte) error {
+	if err := u.caller.MayAdminister(); err != nil {
+		return err
+	}
+	d := schema.Decoder{Rest: body}
+	verb, next := holdVerb(d.Int()), decodeHold(&d)
+	now, err := LeaseHold(u.r)
+	switch {
+	case err != nil:
+		return err
+	case d.Bad || verb < holdCommanded || verb > holdCounted || next.Left < 0:
+		return schema.ErrMalformed
+	case verb == holdCommanded && !next.Held() && !now.Held():
+		return ErrNotHeld
+	case verb == holdCounted && (next.Changed != now.Changed || !now.Held()):
+		return nil // the leader decided on a state that has passed
+	case verb == holdCounted && next.Held():
+		next.Left = min(next.Left, now.Left)
+	default:
+		next.Changed = now.Changed + 1
+	}
+	u.batch.Put(schema.MetaBucket, leaseHoldKey, next.append(nil))
+	u.effects.Hold = &next
+	return nil
+}
