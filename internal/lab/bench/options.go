@@ -133,7 +133,7 @@ func (o Options) check() error {
 		return errors.New("rates and counts cannot be negative, and --serializable is a fraction")
 	case min(o.Age, o.LeaseChurn) < 0 || min(o.Audience, o.Herd, o.Streams, o.Watches) < 0 || min(o.History, o.Retain, o.RoundTrip, o.Ping, o.PingTimeout, o.DrainOver) < 0:
 		return errors.New("rates, counts and times cannot be negative")
-	case !(o.Overload >= 1) || math.IsInf(o.Overload, 0):
+	case o.Fault == Overload && (!(o.Overload >= 1) || math.IsInf(o.Overload, 0)):
 		return errors.New("--overload must be a number from 1 up")
 	case o.Users < 0 || o.Users > 0 && (!o.Auth || running):
 		return errors.New("--users is a count, and needs --auth on a cluster that the benchmark starts")

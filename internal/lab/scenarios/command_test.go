@@ -1,3 +1,5 @@
+//go:build faults || external
+
 package scenarios
 
 import (
