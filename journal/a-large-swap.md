@@ -35,6 +35,8 @@ Separate machines showed the same, with 1.4 to 2.5 s of writing for each GB. The
 Pages count as slow once most of 16 steps of 2 MiB take over 2 ms to write. The old leaves go first, since the new index comes first, and then the records that outlines have passed. Only as much goes as is about to be written.
 The cost is that reads of the old file then go to the disk, and so does a second transfer if the first fails.
 
+With the usual data and quick memory it stayed off, in one run each of the proxied and direct fleets at 250,000 machines. Their swaps took the returning replica from 484 to 469 MB, and from 537 to 584.
+
 ## The replay
 
 The applier waits for each flush then, and with a large index a flush of 20 MiB writes more in pages than in changes. Such flushes now grow at the usual pace, a new generation no longer halves its first, and the sweep gets 50 ms of each in place of 250 (3366fd4).
