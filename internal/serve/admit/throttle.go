@@ -33,17 +33,6 @@ const (
 	heldFor = 150 * time.Millisecond
 )
 
-// A new connection is the start of as much work as ten or twenty reads. So while reads
-// wait, a crowd is let in slowly, and it makes that up whenever processors are idle.
-const (
-	// Reads are strained for strainedFor after they have waited strainedDelay in one place.
-	strainedDelay = 6 * time.Millisecond
-	strainedFor   = 20 * time.Millisecond
-	// arrivalGap then lies between connections, beyond a few that come together.
-	arrivalGap  = 2 * time.Millisecond
-	fewArrivals = 8
-)
-
 // A Place is where reads wait for a processor or the network.
 type Place int
 
@@ -59,19 +48,17 @@ const (
 // A Throttle bounds the writes of this replica's own clients while a queue stands.
 // Its zero value has no limit.
 type Throttle struct {
-	mu                   sync.Mutex
-	writes               int // in progress
-	limit                int // zero for none
-	calls                int // that no write has used to pass the limit
-	price                int // of passing it, in calls
-	changed              time.Time
-	lastSlow             time.Time         // in the sockets
-	slowSince            [places]time.Time // zero if the last delay was short
-	laps                 [2]time.Duration  // the last two delays in the sockets
-	held                 time.Duration     // the wait of the last connection that was greeted late
-	released             time.Time         // when that was
-	lastRead, lastStrain time.Time
-	nextArrival          time.Time
+	mu        sync.Mutex
+	writes    int // in progress
+	limit     int // zero for none
+	calls     int // that no write has used to pass the limit
+	price     int // of passing it, in calls
+	changed   time.Time
+	lastSlow  time.Time         // in the sockets
+	slowSince [places]time.Time // zero if the last delay was short
+	laps      [2]time.Duration  // the last two delays in the sockets
+	held      time.Duration     // the wait of the last connection that was greeted late
+	released  time.Time         // when that was
 }
 
 // Note takes how long reads have just waited in one place.
@@ -82,12 +69,6 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 		if t.laps = [2]time.Duration{delay, t.laps[0]}; delay > SlowDelay {
 			t.lastSlow = now
 		}
-	}
-	if q == AfterIndex {
-		t.lastRead = now
-	}
-	if q != OnLinks && delay > strainedDelay && now.Sub(t.lastRead) < standingTime {
-		t.lastStrain = now
 	}
 	switch since := &t.slowSince[q]; {
 	case delay <= SlowDelay:
@@ -110,18 +91,6 @@ func (t *Throttle) NoteCalls(n int) {
 	if t.limit > 0 {
 		t.calls = min(t.calls+n, mostPasses*callsPerWrite)
 	}
-}
-
-// ArrivalPause counts a new connection, and returns how long the next should wait.
-func (t *Throttle) ArrivalPause(now time.Time) time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if now.Sub(t.lastStrain) > strainedFor {
-		return 0
-	}
-	pause := max(t.nextArrival.Sub(now), -fewArrivals*arrivalGap) + arrivalGap
-	t.nextArrival = now.Add(pause)
-	return max(pause, 0)
 }
 
 // NoteHeld takes how long a client has been left without a connection on purpose, until now.
