@@ -26,7 +26,7 @@ type authService struct {
 }
 
 func newAuthService(s *server) authService {
-	return authService{server: s, gate: token.NewGate(max(1, cores.Most()/2), s.replica.HoldsUpRenewals)}
+	return authService{server: s, gate: token.NewGate(max(1, cores.Most()/2), s.replica.Throttle().Strained, s.replica.HoldsUpRenewals)}
 }
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {

@@ -27,7 +27,7 @@ const (
 //     password keeps the turn until it is hashed, so knowing some speeds up no guessing.
 //  3. However many names fail again and again, they hold up another for about one hash.
 type Gate struct {
-	slots *semaphore.Weighted
+	slots *slots
 	// retries admits suspects to the queue for slots.
 	retries *semaphore.Weighted
 	// holderWaits is called as a client that may hold leases starts to wait for a slot.
@@ -49,10 +49,10 @@ type lane struct {
 	refuted map[auth.Guess]uint64
 }
 
-// NewGate returns a Gate that hashes so many passwords at a time.
-func NewGate(slots int, holderWaits func() (ended func())) *Gate {
+// NewGate returns a Gate that hashes so many passwords at a time, and fewer while reads are strained.
+func NewGate(slots int, strained func() bool, holderWaits func() (ended func())) *Gate {
 	return &Gate{
-		slots: semaphore.NewWeighted(int64(slots)), retries: semaphore.NewWeighted(int64(slots)), holderWaits: holderWaits,
+		slots: newSlots(slots, strained), retries: semaphore.NewWeighted(int64(slots)), holderWaits: holderWaits,
 		seed: maphash.MakeSeed(), lanes: map[uint64]*lane{}, suspects: map[uint64]bool{},
 	}
 }
@@ -92,11 +92,12 @@ func (g *Gate) verify(ctx context.Context, l *lane, attempt auth.Attempt) (numbe
 	} else if attempt.Held != "" && auth.ProofIn(attempt.Held) == "" {
 		defer g.holderWaits()()
 	}
-	_ = g.slots.Acquire(ctx, 1)
-	defer g.slots.Release(1)
-	if right = attempt.Known(); !right { // another holder of this password may have had it hashed meanwhile
-		number, right = l.hashes.Add(1), attempt.Verify()
-	}
+	_ = g.slots.hold(ctx, func() error {
+		if right = attempt.Known(); !right { // another holder of this password may have had it hashed meanwhile
+			number, right = l.hashes.Add(1), attempt.Verify()
+		}
+		return nil
+	})
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -119,7 +120,7 @@ func (g *Gate) CheckBy(ctx context.Context, name string, check func(context.Cont
 }
 
 // Hash calls a function that hashes a password, once there is a slot for it.
-func (g *Gate) Hash(ctx context.Context, hash func() error) error { return holding(ctx, g.slots, hash) }
+func (g *Gate) Hash(ctx context.Context, hash func() error) error { return g.slots.hold(ctx, hash) }
 
 func holding(ctx context.Context, s *semaphore.Weighted, work func() error) error {
 	if err := s.Acquire(ctx, 1); err != nil {

@@ -27,7 +27,7 @@ type door struct {
 
 func newDoor(t *testing.T, users ...string) *door {
 	d := &door{trio: newTrio(t, time.Hour)}
-	d.Gate = NewGate(1, func() func() { d.holders.Add(1); return func() {} })
+	d.Gate = NewGate(1, func() bool { return false }, func() func() { d.holders.Add(1); return func() {} })
 	for _, name := range users {
 		hash, err := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
 		if err != nil {
@@ -49,8 +49,10 @@ func (d *door) try(ctx context.Context, name, password, token string) error {
 
 // occupy takes the slot until free is called.
 func (d *door) occupy() (free func()) {
-	_ = d.slots.Acquire(context.Background(), 1)
-	return sync.OnceFunc(func() { d.slots.Release(1) })
+	for !d.slots.take() {
+		time.Sleep(time.Millisecond)
+	}
+	return sync.OnceFunc(d.slots.give)
 }
 
 // await returns a name's lane once so many logins are in it, and one has the turn.

@@ -31,6 +31,9 @@ const (
 	refusalDelay = 150 * time.Millisecond
 	// The reads that waited for a connection arrive within heldFor of its greeting.
 	heldFor = 150 * time.Millisecond
+	// Reads are strained for strainedFor after they have waited strainedDelay for a processor.
+	strainedDelay = 6 * time.Millisecond
+	strainedFor   = 100 * time.Millisecond
 )
 
 // A Place is where reads wait for a processor or the network.
@@ -59,6 +62,8 @@ type Throttle struct {
 	laps      [2]time.Duration  // the last two delays in the sockets
 	held      time.Duration     // the wait of the last connection that was greeted late
 	released  time.Time         // when that was
+	lastRead  time.Time
+	strained  time.Time
 }
 
 // Note takes how long reads have just waited in one place.
@@ -69,6 +74,12 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 		if t.laps = [2]time.Duration{delay, t.laps[0]}; delay > SlowDelay {
 			t.lastSlow = now
 		}
+	}
+	if q == AfterIndex {
+		t.lastRead = now
+	}
+	if q != OnLinks && delay > strainedDelay && now.Sub(t.lastRead) < shortFor {
+		t.strained = now
 	}
 	switch since := &t.slowSince[q]; {
 	case delay <= SlowDelay:
@@ -91,6 +102,13 @@ func (t *Throttle) NoteCalls(n int) {
 	if t.limit > 0 {
 		t.calls = min(t.calls+n, mostPasses*callsPerWrite)
 	}
+}
+
+// Strained reports whether reads have just had to wait, however briefly.
+func (t *Throttle) Strained() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.strained) < strainedFor
 }
 
 // NoteHeld takes how long a client has been left without a connection on purpose, until now.
