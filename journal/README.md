@@ -101,6 +101,8 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [overload](overload.md) | Which calls are refused first, and how overload is seen |
 | [waits-follow-the-load](waits-follow-the-load.md) | When reads wait for company, answering on the poller, and where a read's CPU goes |
 | [cost-of-a-read](cost-of-a-read.md) | Pipelined reads, change by change, and why the poller still pauses for 1 ms |
+| [whose-delay](whose-delay.md) | Telling the load generator's delay from the servers' in a crowd, and what logins, TLS and overloads cost |
+| [after-a-power-cut](after-a-power-cut.md) | Why a fleet's reads waited seconds after a power cut, and what is left |
 | [where-reads-wait](where-reads-wait.md) | What made the direct fleet's reads late, cheaper lists and lookups, and the paces and priorities that did not help |
 | [small-lists](small-lists.md) | Lists that wait without a goroutine and share calls to a peer, and asking a second peer beside a halting one |
 | [one-admission-table](one-admission-table.md) | Classes and ages in place of laps and lines, the suite of overloads, and what refusing reads costs |
