@@ -16,13 +16,14 @@ With 20,000 readers that never pause, whichever side is slower is full, so cheap
 | A worker's heap stays within the memory that it has touched, and a reply is not copied | Page faults were 12% of a worker's time, and copies 5%. First touches in a virtual machine probably made the stalls of seconds |
 | Dials and TLS handshakes run on the loop, in the time that calls leave | A worker dialled thousands of clients without reading a reply |
 
-They were measured together.
+They were measured together, on builds that also have other work on the server.
 
 | `crowd --data 2GB` | Longest read, steady and swap | The bystander's, in the swap | The generator's lag in the swap, p99 | Refused |
 |---|---|---|---|---|
 | eadf1a9, while the host kept 1.9 processors waiting | 474, 341 ms | | 78 ms | 0 |
 | After | 334, 350 ms | 190 ms | 35 ms | 0 |
 | After | 287, 329 ms | 200 ms | 14 ms | Not noted |
+| After, while the host kept 0.6 waiting | 408, 406 ms | 136 ms | 78 ms | 0 |
 | After, while the host kept 4.0 waiting | **1,310, 624 ms** | 268 ms | 70 ms | 3,842 |
 
 A worker's lap alone reaches 170 to 220 ms, so eight cores cannot show 250 ms. Half of a worker's time is system calls.
@@ -43,7 +44,7 @@ Threads at a low priority were not tried: one that is starved holds up every col
 
 ## Letting a crowd in slowly: not kept
 
-The commit "Let a crowd in slowly while reads wait" accepted 500 connections a second while reads waited over 6 ms. 10,000 clients reconnected to three replicas on four cores, in three alternating pairs:
+1dd1d05f accepted 500 connections a second while reads waited over 6 ms. 10,000 clients reconnected to three replicas on four cores, in three alternating pairs:
 
 | | Read p99 | Longest wait for a connection |
 |---|---|---|
@@ -60,6 +61,7 @@ It traded a fifth of one figure for a broken limit on another. In a swap of the 
 |---|---|---|---|---|
 | Direct | 250,000 | 10, 44 ms | Yes | |
 | Direct, beside other work on three cores | 250,000 | 14, 34 ms | Yes | |
+| Direct, a later build | 250,000 | 8, 15 ms | Yes | |
 | Direct | 300,000 | 18, 72 ms | No | 1.9 |
 | Direct, paced | 300,000 | 12, 43 ms | Yes | |
 | Direct | 350,000 | 23, 100 ms | No | |
