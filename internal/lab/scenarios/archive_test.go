@@ -22,7 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
-const archiveGaps = "swapline_archive_gaps_total"
+const archiveGaps, archiveLag = "swapline_archive_gaps_total", "swapline_archive_lag_seconds"
 
 // archiving is a cluster with one read replica that keeps an archive.
 type archiving struct {
@@ -150,7 +150,7 @@ func TestArchiveSaysWhereASwapLeftAGap(t *testing.T) {
 	before := a.put(a.Node(0), "saved", "before")
 	a.archived(before)
 	a.lag(a.reader)
-	a.awaitMetric(a.reader, "swapline_archive_lag_seconds", 3)
+	a.awaitMetric(a.reader, archiveLag, 3)
 	a.Heal()
 	a.awaitMetric(a.reader, archiveGaps, 1)
 	a.awaitLog(a.reader, "the archive has a gap")
@@ -165,7 +165,7 @@ func TestArchiveSaysWhereASwapLeftAGap(t *testing.T) {
 	a.restored(before, until(before))
 	a.restored(last)
 	a.eventually("the lag falls", func() error {
-		if lag := a.metric(a.reader, "swapline_archive_lag_seconds"); lag > 3 {
+		if lag := a.metric(a.reader, archiveLag); lag > 3 {
 			return fmt.Errorf("it is %v", lag)
 		}
 		return nil
@@ -321,7 +321,13 @@ func TestArchivePausesInADisputeAndThenTakesANewBase(t *testing.T) {
 	}
 	a.disputeAndForget(right, wrong, func() {
 		a.disputed(a.reader)
-		a.awaitMetric(a.reader, "swapline_archive_lag_seconds", 5)
+		lag := a.metric(a.reader, archiveLag)
+		a.awaitMetric(a.reader, archiveLag, lag+1)
+		before := count("*.changes")
+		a.awaitMetric(a.reader, archiveLag, lag+7) // audits go on adding entries
+		if after := count("*.changes"); after > before+1 {
+			t.Errorf("%d files were closed during the dispute", after-before)
+		}
 	})
 	last := a.put(right, "saved", "after")
 	a.eventually("a second base", func() error {
@@ -334,6 +340,20 @@ func TestArchivePausesInADisputeAndThenTakesANewBase(t *testing.T) {
 		t.Errorf("the pause has left a gap: %+v", spans)
 	}
 	a.restored(last)
+}
+
+// No read round confirms the last file, since the cluster is gone by then.
+func TestACopyWithoutTheLastFileOfALostClusterIsRefused(t *testing.T) {
+	a := startArchiving(t, 1, nil)
+	last := a.put(a.Node(0), "saved", "last")
+	a.expect("saved", "last", a.reader)
+	a.awaitMetric(a.reader, currentRevision, float64(last))
+	a.Node(0).Kill()
+	a.archived(last)
+	a.must(a.reader.Terminate(a.within(patience)))
+	files, err := filepath.Glob(filepath.Join(a.dir, "*.changes"))
+	a.must(errors.Join(err, os.Remove(files[len(files)-1])))
+	a.refused("lacks its newest files")
 }
 
 func TestFailedRestoreOfAnArchiveFoundsNothing(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -106,10 +107,9 @@ func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.Ra
 		if err != nil {
 			return err
 		}
-		defer image.Close()
 		reply, err := state.Query(o.ctx, image, state.Server, everything(0))
 		keys, _ = reply.(*pb.RangeResponse)
-		return err
+		return errors.Join(err, image.Close())
 	})
 	return keys, err
 }

@@ -59,4 +59,4 @@ func decodeHead(text []byte) (head, error) {
 	return head{}, fmt.Errorf("the file %s, which says where it ends, is damaged", headName)
 }
 
-func (h head) current() bool { return time.Since(h.complete) <= currentFor }
+func (h head) current() bool { return time.Since(h.complete).Abs() <= currentFor }

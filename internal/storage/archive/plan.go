@@ -189,8 +189,7 @@ func (r *reading) newest() Target {
 // requireClear refuses a target that could mean another point than the chain's.
 func (r *reading) requireClear(t Target, links chain) error {
 	if t == (Target{}) && !r.head.current() {
-		return offer(fmt.Sprintf("it has all writes up to %s, which is %v ago, and may be a copy that lacks later files",
-			r.head.complete.Format(time.RFC3339), time.Since(r.head.complete).Round(time.Second)), links)
+		return offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
 	}
 	// Two replicas that archive one cluster have the same revisions.
 	others := r.files.without(func(f file) bool {

@@ -51,8 +51,9 @@ type recorder struct {
 	start, history epoch.History
 	// closed is when the last file was. It is zero when the next must be written even if it is empty.
 	closed time.Time
-	// unannounced is the last closed file, until the head names it.
-	unannounced file
+	head   head
+	// announced is the file that the head on disk names.
+	announced file
 }
 
 func (r *recorder) run(ctx context.Context) {
@@ -181,21 +182,21 @@ func (r *recorder) recordFile(ctx context.Context) error {
 			return err
 		}
 	}
-	if unconfirmed != nil {
-		return nil
+	if unconfirmed == nil {
+		r.head.complete = asked
 	}
-	return r.confirm(asked)
+	return r.announce()
 }
 
-// confirm learns that the closed files have every write that was acknowledged by a time.
-func (r *recorder) confirm(complete time.Time) error {
-	if r.unannounced != (file{}) {
-		if err := (head{r.unannounced, complete}).write(r.Dir); err != nil {
+// announce has the head name the last closed file, and then lets the lag count that.
+func (r *recorder) announce() error {
+	if r.head.newest != r.announced {
+		if err := r.head.write(r.Dir); err != nil {
 			return err
 		}
 	}
-	r.unannounced = file{}
-	r.recorded.Store(complete.UnixMilli())
+	r.announced = r.head.newest
+	r.recorded.Store(max(r.head.complete.UnixMilli(), 0))
 	return nil
 }
 
@@ -299,7 +300,7 @@ func (r *recorder) closeFile() error {
 	if err := r.draft.finish(r.open); err != nil {
 		return err
 	}
-	r.unannounced = r.open
+	r.head.newest = r.open
 	r.recordedBytes.Add(r.draft.size)
 	if r.dropDraft(); r.closed.IsZero() {
 		r.restarts.Add(1)
