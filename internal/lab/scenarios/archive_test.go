@@ -285,6 +285,22 @@ func TestArchiveRestoresToEitherSideOfALargeDeletion(t *testing.T) {
 
 // The voter comes to have other entries at all of the archive's indexes, and more.
 func TestArchiveBeginsANewEraAfterARollback(t *testing.T) {
+	t.Run("the next entries are in the voter's log", func(t *testing.T) {
+		archiveThroughARollback(t, func(_ archiving, write func()) { write() })
+	})
+	t.Run("they are in the replica's own", func(t *testing.T) {
+		archiveThroughARollback(t, func(a archiving, write func()) {
+			a.must(os.Rename(a.dir, a.dir+".away"))
+			a.run(a.reader)
+			a.archived(1)
+			write()
+			a.expect("saved", "after the rollback", a.reader)
+			a.must(errors.Join(a.reader.Terminate(a.within(patience)), os.RemoveAll(a.dir), os.Rename(a.dir+".away", a.dir)))
+		})
+	})
+}
+
+func archiveThroughARollback(t *testing.T, diverge func(a archiving, write func())) {
 	a := startArchiving(t, 1, nil)
 	voter := a.Node(0)
 	disk := a.picture(voter)
@@ -295,8 +311,10 @@ func TestArchiveBeginsANewEraAfterARollback(t *testing.T) {
 	voter.Kill()
 	a.must(disk.RollBack())
 	a.run(voter)
-	a.put(voter, "saved", "after the rollback")
-	a.fill(voter, "new/", 60, 1)
+	diverge(a, func() {
+		a.fill(voter, "new/", 60, 1)
+		a.put(voter, "saved", "after the rollback")
+	})
 	a.run(a.reader)
 	last := a.put(voter, "saved", "last")
 	if spans := a.archived(last); len(spans) != 2 || spans[0].Era == spans[1].Era || spans[0].To.Revision != lost {
