@@ -295,6 +295,7 @@ func TestArchiveBeginsANewEraAfterARollback(t *testing.T) {
 			a.archived(1)
 			write()
 			a.expect("saved", "after the rollback", a.reader)
+			time.Sleep(2 * time.Second) // for its log to be synced, or the start resets that
 			a.must(errors.Join(a.reader.Terminate(a.within(patience)), os.RemoveAll(a.dir), os.Rename(a.dir+".away", a.dir)))
 		})
 	})
