@@ -71,3 +71,47 @@ A first attempt alternated runs with three voters and 30,000 reads a second. It 
 Its share of the voters' CPU was 0.276, 0.292 and 0.280 without, and 0.280, 0.297 and 0.282 with.
 
 Without `--archive`, the only new work is a nil check twice a second.
+
+## One history
+
+The first version resumed by cluster and index alone, so after a rollback it joined two histories. Each file now starts with the epochs and digest that its entries follow, and `epoch.Compare` is asked in three places:
+
+| Who compares | With | At a difference |
+|---|---|---|
+| The recorder, after each piece | Its replica's history. That has caught up once, so an archive that is ahead has forked too | A new era |
+| An upstream that is asked for older entries | Its own | It declines, which also ends the era |
+| A restore, at each file | The state so far | The file is not used |
+
+The third is needed because the archive's disk can be reverted with the voters', and both versions copied to one place. A gap now ends an era too, so there is one kind of break.
+
+## A copy that lacks its newest files
+
+| Option | Verdict |
+|---|---|
+| A manifest of all files | Not built. It is rewritten every 2 s, and has 41,000 lines. |
+| A head that names the newest file | Chosen. It exposes a copy that was cut short, if it is copied first. |
+| Tell a copy from the original by its inode | Not built. A picture of the volume passes, and every sound copy fails. |
+
+No file can expose a copy that was whole an hour ago. So a restore with no `--until` also needs a head from the last minute, and otherwise names the point to give.
+At first the head was written only after a read round had confirmed the file. That left out the last file of a cluster that had just died, which is the one that matters most.
+
+## Jobs
+
+A restore finishes a job that is under way. So a base taken during a large deletion, and restored to the revision before that, gave the store after it: 1002 for 1001 in the test.
+The replay now finishes the job itself. If that passes the wanted revision, it starts again and stops before the job's entry, on an older base if need be.
+
+## Measured again
+
+Three voters and a read replica, with two cores each and one shared disk, took 40,000 writes and 50,000 keep-alives a second for 10 s. The runs are in order.
+
+| Read replica | Write p50; p99, ms | Its cores | Longest lag |
+|---|---|---|---|
+| Plain (the load generator ran late) | 16.4; 113 | 0.60 | |
+| Archiving | 6.9; 38 | 0.80 | 1.5 s |
+| Archiving | 7.2; 39 | 0.69 | 1.5 s |
+| Plain | 6.8; 43 | 0.64 | |
+| Plain | 8.1; 47 | 0.65 | |
+| Archiving, with bases of 229 and 405 MB | 12.5; 58 | 0.77 | 1.5 s |
+
+Between bases, the voters' latency is within the noise. The one run with bases was slower, probably because they shared the voters' disk. The second run's archive, 636 MB with 580,000 revisions, was restored in 4.2 s.
+No store of many gigabytes has been tried with this version.

@@ -33,3 +33,8 @@ since etcd's conditions cannot see a deletion.
 |---|---|
 | A new kind of condition | Not built. It is exact, but is a new command in the log, and compaction would have to keep deletions for it. |
 | Watch for deletions since `--seen`, before the first write | Chosen. It costs memory for each key deleted since. A key that is both created and deleted during the run is still put back. |
+
+## At size
+
+Three voters with TLS and users, on a shared machine, one run: 124,000 deleted keys of 200 bytes were put back in 2.4 s, with the leader killed after 0.3 s. The one later write was kept.
+The first version took 3.5 s for 200,000 keys of 1,000 bytes and 24.9 s for 2,000,000, in 85 MiB.
