@@ -109,7 +109,8 @@ func (y tenancy) logs(n *cluster.Node, pattern string) {
 func (y tenancy) http(n *cluster.Node, verb, path, authorization, body string) (int, string) {
 	request := must(http.NewRequestWithContext(y.ctx, verb, n.ClientURL+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", authorization)
-	response := must((&http.Transport{TLSClientConfig: y.ClientTLS(), DisableKeepAlives: true}).RoundTrip(request))
+	response, err := (&http.Transport{TLSClientConfig: y.ClientTLS(), DisableKeepAlives: true}).RoundTrip(request)
+	y.expect(path, err, nil)
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
@@ -287,6 +288,7 @@ func TestAFloodWaitsAndIsNamed(t *testing.T) {
 	const delayed = "swapline_flood_delayed_writes_total"
 	y := startTenancy(t)
 	y.succeeds(y.Node(0), "quota set mine/*/ --keys 1000")
+	y.SetLinks(y.Nodes(), y.Nodes(), cluster.Link{Delay: 25 * time.Millisecond}) // so that the flood queues there, and not in this process
 	flooding, stop := context.WithCancel(y.ctx)
 	var flood sync.WaitGroup
 	defer flood.Wait()

@@ -213,7 +213,9 @@ func (u *update) request(e envelope, result *Result) error {
 	if err := authorize(u.r, u.caller, req); err != nil {
 		return err
 	}
-	u.effects.Writers.note(u.caller.Name())
+	if e.kind != kindCompact { // a timer's, which nobody waits for
+		u.effects.Writers.note(u.caller.Name())
+	}
 	return u.perform(req, e, result)
 }
 

@@ -1,6 +1,9 @@
 package guard
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// leastUnits delay nobody.
@@ -14,7 +17,7 @@ const (
 	// A probe gives the other replicas drainTime to finish their writes, and then measures for at least as long.
 	drainTime = 12 * time.Millisecond
 	// A bound that has kept nobody waiting for idleTime is lifted.
-	idleTime = 5 * time.Second
+	idleTime = time.Second
 )
 
 // A bound is how many units each user may have under way. It follows the time that writes take, in rounds.
@@ -27,7 +30,7 @@ type bound struct {
 	base    time.Duration // what a write takes without the flood
 	probing bool
 	probeAt time.Time
-	boundAt time.Time // the end of the last round, other than a probe, that kept somebody waiting
+	boundAt time.Time // the end of the last round that kept somebody waiting
 	round   round
 }
 
@@ -36,12 +39,16 @@ type round struct {
 	began time.Time
 	total time.Duration
 	ended int
-	peak  int  // the most units that a user had
 	bound bool // somebody had to wait
 }
 
-func newBound(now time.Time) *bound {
-	return &bound{units: floodUnits, probing: true, boundAt: now, round: round{began: now}}
+// newBound starts high for a torrent, which may only be the backlog of a stall.
+func newBound(underWay int, now time.Time) *bound {
+	units := floodUnits
+	if underWay >= torrentUnits {
+		units = torrentUnits
+	}
+	return &bound{units: units, probing: true, boundAt: now, round: round{began: now}}
 }
 
 func (b *bound) admits(units int) bool {
@@ -49,7 +56,6 @@ func (b *bound) admits(units int) bool {
 		b.round.bound = true
 		return false
 	}
-	b.round.peak = max(b.round.peak, units)
 	return true
 }
 
@@ -72,7 +78,7 @@ func (b *bound) observe(began, now time.Time) bool {
 		b.adjust(took, now)
 		*r = round{began: now}
 	}
-	return now.Sub(b.boundAt) < idleTime
+	return b.probing || r.bound || now.Sub(b.boundAt) < idleTime
 }
 
 func (b *bound) endProbe(took time.Duration, now time.Time) {
@@ -83,19 +89,14 @@ func (b *bound) endProbe(took time.Duration, now time.Time) {
 	if b.base > 0 && took > b.base { // it may have met one slow sync
 		took = (took + b.base) / 2
 	}
-	b.base, b.probing, b.probeAt = took, false, now.Truncate(spacing).Add(spacing)
+	b.base, b.probing, b.boundAt, b.probeAt = took, false, now, now.Truncate(spacing).Add(spacing)
 }
 
 func (b *bound) adjust(took time.Duration, now time.Time) {
 	b.base = min(b.base, took)
-	switch ratio := float64(b.target()) / float64(took); {
-	case ratio < 1:
-		b.units = max(int(float64(min(b.units, 2*b.round.peak))*max(ratio, 0.5)), leastUnits)
-	case b.round.bound:
-		b.units = int(float64(b.units)*min(ratio, 2)) + 1
-	}
-	if b.round.bound {
-		b.boundAt = now
+	if b.round.bound { // or else the time says nothing of the bound
+		ratio := min(max(float64(b.target())/float64(took), 0.5), 2)
+		b.units, b.boundAt = max(int(math.Ceil(float64(b.units)*ratio)), leastUnits), now
 	}
 }
 

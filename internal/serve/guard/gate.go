@@ -17,10 +17,6 @@ import (
 const (
 	// A write weighs one unit, and one more for each unitBytes.
 	unitBytes = 8 << 10
-	// A user floods with floodUnits under way again and again for floodTime, or with torrentUnits at any moment.
-	// All of them may share a batch, so their number can fall to none for up to floodGap.
-	floodUnits, torrentUnits = 64, 2048
-	floodTime, floodGap      = 100 * time.Millisecond, 500 * time.Millisecond
 	// mostWaiting writes are half of the calls that a replica has. A user gets only as many as it leaves free.
 	mostWaiting = 16384
 	// longestWait is past most clients' deadlines.
@@ -41,19 +37,20 @@ type Waiter interface {
 type Ticket struct {
 	share  *share // nil unless the write is under way, and has a user
 	units  int
-	since  time.Time // when it began to wait or, during a flood, went on
+	ahead  int       // its user's units under way when it went on
+	since  time.Time // when it began to wait or, if that matters, went on
 	waiter Waiter
 	next   *Ticket
 }
 
 // A ticketQueue is first in, first out.
 type ticketQueue struct {
-	first, last *Ticket
-	length      int
+	first, last   *Ticket
+	length, units int
 }
 
 func (q *ticketQueue) push(t *Ticket) {
-	if q.length++; q.first == nil {
+	if q.length, q.units = q.length+1, q.units+t.units; q.first == nil {
 		q.first = t
 	} else {
 		q.last.next = t
@@ -64,7 +61,7 @@ func (q *ticketQueue) push(t *Ticket) {
 func (q *ticketQueue) pop() *Ticket {
 	t := q.first
 	q.first, t.next = t.next, nil
-	q.length--
+	q.length, q.units = q.length-1, q.units-t.units
 	return t
 }
 
@@ -94,9 +91,8 @@ type gate struct {
 	spare   []*share
 	waiting int
 	company company
-	// Some user has had floodUnits from heavySince to heavyAt.
-	heavySince, heavyAt time.Time
-	bound               *bound // nil while there is none
+	flood   floodWatch
+	bound   *bound // nil while there is none
 }
 
 func (g *gate) meet(seen state.Writers) {
@@ -115,6 +111,11 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 	s := g.shareOf(user)
 	if g.bound == nil && s.units >= floodUnits {
 		g.suspect(s, c)
+	} else if g.bound != nil && g.flood.pardons(s.units+s.waiting.units) {
+		g.bound = nil
+		passed, refused := g.release(s, time.Now())
+		defer passed.proceed(nil)
+		defer refused.proceed(rpctypes.ErrGRPCRequestTooManyRequests)
 	}
 	passes := s.waiting.length == 0 && g.hasRoom(s, t)
 	waits := !passes && s.waiting.length < mostWaiting-g.waiting
@@ -149,14 +150,10 @@ func (g *gate) shareOf(user string) *share {
 
 // suspect sets a bound if a user with much under way floods, and is not alone.
 func (g *gate) suspect(s *share, c state.Credential) {
-	now := time.Now()
-	if now.Sub(g.heavyAt) > floodGap {
-		g.heavySince = now
-	}
-	switch g.heavyAt = now; {
-	case s.units < torrentUnits && now.Sub(g.heavySince) < floodTime:
+	switch now := time.Now(); {
+	case !g.flood.floods(s.units, now):
 	case g.company.present(now):
-		g.bound = newBound(now)
+		g.bound, g.flood.peak = newBound(s.units, now), max(g.flood.peak, s.units)
 	default:
 		g.company.listen(s.user, c, now)
 	}
@@ -167,8 +164,8 @@ func (g *gate) hasRoom(s *share, t *Ticket) bool {
 }
 
 func (g *gate) pass(s *share, t *Ticket) {
-	s.units += t.units
-	if t.share, t.since = s, (time.Time{}); g.bound != nil {
+	t.ahead, s.units = s.units, s.units+t.units
+	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits {
 		t.since = time.Now()
 	}
 }
@@ -182,21 +179,15 @@ func (g *gate) leave(t *Ticket) {
 	var passed, refused ticketQueue
 	g.mu.Lock()
 	t.share, s.units = nil, s.units-t.units
+	if g.bound == nil && t.ahead >= floodUnits {
+		g.flood.observe(t.since, time.Now(), t.ahead)
+	}
 	if g.bound != nil || s.waiting.length > 0 {
 		now := time.Now()
 		if g.bound != nil && (!g.bound.observe(t.since, now) || !g.company.present(now)) {
 			g.bound = nil
 		}
-		for ; s.waiting.length > 0; g.waiting-- {
-			if next := s.waiting.first; now.Sub(next.since) > longestWait {
-				refused.push(s.waiting.pop())
-			} else if g.hasRoom(s, next) {
-				g.pass(s, next)
-				passed.push(s.waiting.pop())
-			} else {
-				break
-			}
-		}
+		passed, refused = g.release(s, now)
 	}
 	if s.units == 0 {
 		delete(g.users, s.user)
@@ -205,6 +196,21 @@ func (g *gate) leave(t *Ticket) {
 	g.mu.Unlock()
 	refused.proceed(rpctypes.ErrGRPCRequestTooManyRequests)
 	passed.proceed(nil)
+}
+
+// release takes out the waiting writes that have room now, and those that have waited too long.
+func (g *gate) release(s *share, now time.Time) (passed, refused ticketQueue) {
+	for ; s.waiting.length > 0; g.waiting-- {
+		if next := s.waiting.first; now.Sub(next.since) > longestWait {
+			refused.push(s.waiting.pop())
+		} else if g.hasRoom(s, next) {
+			g.pass(s, next)
+			passed.push(s.waiting.pop())
+		} else {
+			break
+		}
+	}
+	return passed, refused
 }
 
 // company knows whether the cluster has more than one user just now: from all its writes, and from this replica's reads.

@@ -15,6 +15,7 @@ import (
 // A model is a cluster that takes a fixed time for each commit, and does the work of one write at a time.
 type model struct {
 	commit, work time.Duration
+	bytes        int
 	gates        []*gate
 
 	mu        sync.Mutex
@@ -32,7 +33,7 @@ func newModel(commit, work time.Duration) *model {
 func (m *model) write(at *gate, user string) error {
 	var ticket Ticket
 	w := blockedWaiter{context.Background(), make(chan error, 1)}
-	at.enter(&ticket, user, state.Credential{CommonName: user}, 100, w)
+	at.enter(&ticket, user, state.Credential{CommonName: user}, m.bytes, w)
 	if err := <-w.turn; err != nil {
 		return err
 	}
@@ -88,6 +89,42 @@ func TestAFloodSparesOthersAndKeepsTheClusterBusy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			share, median := newModel(c.commit, c.work).flood(t, 3000, "modest")
 			if t.Logf("%v: share %.2f, median %v", c, share, median); share < 0.8 || median > 4*c.commit+2*time.Millisecond {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestALoadThatTheClusterCanCarryDoesNotPileUp(t *testing.T) {
+	for _, c := range []struct {
+		rate, bytes int
+		stall       time.Duration
+	}{{1000, 100, 0}, {6000, 100, 0}, {500, 100 << 10, 0}, {1000, 100, time.Second}, {6000, 100, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			m, took := newModel(80*time.Millisecond, 50*time.Microsecond), make([]time.Duration, 12*c.rate)
+			m.bytes = c.bytes
+			time.AfterFunc(3*time.Second, func() {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.busyUntil = time.Now().Add(c.stall)
+			})
+			var all sync.WaitGroup
+			for i := range took {
+				user := "busy"
+				if time.Sleep(time.Second / time.Duration(c.rate)); i%100 == 0 {
+					user = "modest"
+				}
+				all.Go(func() {
+					began := time.Now()
+					if took[i] = time.Hour; m.write(m.gates[0], user) == nil {
+						took[i] = time.Since(began)
+					}
+				})
+			}
+			all.Wait()
+			slices.Sort(took)
+			median, longest := took[len(took)/2], took[len(took)-1]
+			if t.Logf("%v: median %v, longest %v", c, median, longest); median > m.commit*11/10 || longest > 3*m.commit+c.stall {
 				t.Fail()
 			}
 		})
