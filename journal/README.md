@@ -133,6 +133,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 
 | Entry | About |
 |---|---|
+| [containing-a-client](containing-a-client.md) | Denied writes out of the log, telling a flood from a load, quotas, rates and `top` |
 | [configuration](configuration.md) | etcd's settings, with nothing ignored in silence, and the checks before a move |
 | [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |
 | [upgrade-rule](upgrade-rule.md) | Running beside one release only, opening the data of all, and holding the version |

@@ -1,0 +1,58 @@
+# Containing a client
+
+## The problem
+
+On the third release, one user's 3,000 puts in flight took another's median put from 3-4 ms to 94-151, and nothing named that user.
+With its rights taken away, each of its 900 puts was still a log entry. One team could fill the store for all.
+
+## Refused writes
+
+| Option | Verdict |
+|---|---|
+| Refuse by the replica's own file | A replica that lags would deny a write whose grant was acknowledged |
+| A linearizable read before every write | Another round trip for all |
+| **Screen by the file, and confirm only a refusal** | Chosen. 900 denied puts now add 0 entries |
+
+The confirmation is the write itself, sent as a query. A query has always been authorised first and then found unknown, so it needs no new message.
+
+A quota cannot be screened so cheaply, since its total is in the applier's memory. So a replica learns from a refusal which prefix is full, and tries only writes
+under that. A trial gives up on a prefix with over 2,048 unflushed changes, which would cost more to add up than an entry does. A grant over a cap would need a scan of all leases, and is left to the log.
+
+## Fairness
+
+Fair queuing would not do: the delay is in the log and the applier, behind writes that are already ordered. A fixed four writes for each user passed, and cost the flood 80%.
+So the bound follows the time that writes take. Three voters on two cores, with the flood above; a median put alone takes about 2 ms, and the aim is under 10 ms more:
+
+| Version | The other user's median put, ms | The flood's puts in 4 s |
+|---|---|---|
+| Aim at 2.5 times the base, or 5 ms more; probe when a round ends | 27.4, 17.2 | 70,000, 59,000 |
+| All replicas probe at the same time of day, and let each other drain | 12.3; starting from 64 units, 12.8, 13.1, 12.7 | 71,000 to 86,000 |
+| Aim at twice the base, or 2 ms more (045b52b1) | 6.7, 10.9 | 72,000, 59,000 |
+
+### A load is no flood
+
+That version took any user with 64 writes under way, twice in half a second, for a flood. A Kubernetes fleet of 70,000 machines on six cores, with `--auth`,
+had its compactor for a second user. Its write p99 went from 19 ms to 44, and in the swap from 21 to 287 (one run each). A slow sync set a bound, noise pushed that down, and the queue grew.
+
+Now the queue must stand for 200 ms, and only a round that kept somebody waiting moves the bound. A compaction is no company. And a user whose backlog grows under the bound is let go,
+since a flood that sends as it is answered has a constant one. In the model of `gate_test.go`, with commits of 80 ms, such a load keeps its median, and its longest write takes 190 to 224 ms.
+A first try learnt its threshold from the burst that it had just released, and so held the load longer each time, up to 772 ms.
+
+What is left: a flood that makes writes take under 10 ms is not held back, nor is a flood of reads. A user who only reads at another replica is not seen.
+
+## Quotas, rates and the hold
+
+These come from b32ac4e, whose journal has the options for knowing a prefix's use. What differs:
+
+- No flag marks a write as subject to quotas. One can exist only at cluster version 4, where every replica checks.
+- The check is a task of its own, so a job makes it once, before any change. Commands that store keys past the ledger make it forget everything.
+- A prefix's first measure still counts as no work, since replicas measure at different times and must agree on what is long.
+- Rates are counted on each replica. A count for the cluster would need the applier for writes, and a new protocol for reads.
+- The automatic hold, `--lease-hold`, is not built. It counted machines by a number that each keep-alive stored in its lease, and keep-alives now write nothing.
+
+`top` checks a token's signature, which b32ac4e's did not. A call keeps the start of its request only if it has a goroutine, is denied, or is being sampled. There, every call grew by 96 bytes.
+
+## Cost
+
+In the profiles of the leader and one follower in that fleet's steady stretch, at 045b52b1 with authentication on, the guard has 1.1% of 1,200 samples, and the hooks for `top` and the log 0.25%.
+Without users and limits, the guard is three atomic loads for a write and two for a read. Quotas and rate limits in use were not profiled.
