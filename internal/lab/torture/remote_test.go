@@ -37,3 +37,20 @@ func TestRecordingAClusterThatWasJustCompacted(t *testing.T) {
 		t.Error(report)
 	}
 }
+
+func TestRecordingAClusterWithAPartialReplicaAmongItsEndpoints(t *testing.T) {
+	c := clustertest.Start(t, cluster.Options{Size: 2})
+	partial, err := c.AddPartialReplica("torture/")
+	must(t, err)
+	must(t, partial.WaitHealthy(t.Context()))
+
+	path, endpoints := filepath.Join(t.TempDir(), torture.HistoryFile), []string{c.Node(0).ClientURL, partial.ClientURL, c.Node(1).ClientURL}
+	must(t, torture.Record(t.Context(), torture.Remote{
+		Load: torture.Load{Seed: 1, Rate: 300}, Endpoints: endpoints, Path: path, Duration: time.Second, Began: func() {},
+	}))
+	report, err := torture.Check(path)
+	must(t, err)
+	if !report.Passed() || report.Counts[history.HashesCompared] < 2 {
+		t.Errorf("want a pass, with the voters' hashes compared:\n%v", report)
+	}
+}

@@ -37,7 +37,7 @@ func (w *Workload) settle(ctx context.Context) {
 	revision := w.newest.Load()
 	w.atWholeReplicas(func(r *replica) {
 		w.await(ctx, r.index, "hash its keys", wait, func(context.Context) error {
-			return failure(w.hashKeys(r, max(revision, w.witnessed.Load()), wait))
+			return w.unlessPartial(r, failure(w.hashKeys(r, max(revision, w.witnessed.Load()), wait)))
 		})
 	})
 	w.finishWatches(ctx)
@@ -107,7 +107,7 @@ func (w *Workload) hashWholeState(ctx context.Context) error {
 	sums, errs := make([]uint32, len(w.replicas)), make([]error, len(w.replicas))
 	w.atWholeReplicas(func(r *replica) {
 		reply, err := r.Hash(ctx, &pb.HashRequest{})
-		sums[r.index], errs[r.index] = reply.GetHash(), err
+		sums[r.index], errs[r.index] = reply.GetHash(), w.unlessPartial(r, err)
 	})
 	if after, err := w.commonIndex(); err != nil || after != index {
 		errs = append(errs, errors.New("the applied index keeps moving"))
@@ -115,10 +115,20 @@ func (w *Workload) hashWholeState(ctx context.Context) error {
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	for node, sum := range sums[:len(sums)-w.load.PartialReplicas] {
-		w.log.Note(&history.Record{Node: node, Hash: &history.Hash{Index: index, Sum: sum}})
+	for _, r := range w.replicas {
+		if !w.isPartial(r) {
+			w.log.Note(&history.Record{Node: r.index, Hash: &history.Hash{Index: index, Sum: sums[r.index]}})
+		}
 	}
 	return nil
+}
+
+// unlessPartial drops the error of a request for a hash, if that has just shown the replica to be partial.
+func (w *Workload) unlessPartial(r *replica, err error) error {
+	if w.isPartial(r) {
+		return nil
+	}
+	return err
 }
 
 func (w *Workload) commonIndex() (uint64, error) {
