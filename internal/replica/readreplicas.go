@@ -34,7 +34,9 @@ func (t censusTaker) surveyReadReplicas(ctx context.Context) []status.Replica {
 		if !card.ReadReplica {
 			continue
 		}
-		reports = append(reports, status.Replica{ID: strconv.FormatUint(card.ID, 16), Name: card.Name, Role: status.ReadReplica, Zone: card.Zone, Unasked: true})
+		reports = append(reports, status.Replica{
+			ID: strconv.FormatUint(card.ID, 16), Name: card.Name, Role: status.ReadReplica, Zone: card.Zone, Partial: len(card.Prefixes) > 0, Unasked: true,
+		})
 		if named := &reports[len(reports)-1]; len(reports) <= mostSurveyed && len(card.PeerURLs) > 0 {
 			calls.Go(func() {
 				var report status.Replica

@@ -90,7 +90,7 @@ func (r *Replica) report() status.Replica {
 	s := r.Status()
 	report := status.Replica{
 		ID: strconv.FormatUint(s.Member, 16), Name: s.Name, Role: s.role(), Version: r.config.Version,
-		Zone: r.config.Place.Zone, LeaderPriority: r.config.Place.Priority,
+		Zone: r.config.Place.Zone, LeaderPriority: r.config.Place.Priority, Partial: r.Partial(),
 		ClusterVersion: r.store.Version(), NewestClusterVersion: compat.Newest, Hold: r.upgrade.Hold(),
 		Term: s.Term, Applied: s.Applied, Revision: s.Revision,
 		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: r.problems(s),

@@ -45,6 +45,8 @@ type Replica struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	Zone string `json:"zone,omitempty"`
+	// Partial is set for a read replica that holds only some prefixes.
+	Partial bool `json:"partial,omitempty"`
 	// Unasked is set for a read replica that gave no account of itself. It has none of the fields below.
 	Unasked bool `json:"unasked,omitempty"`
 	// LeaderPriority is the setting of that name.

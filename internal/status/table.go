@@ -26,7 +26,7 @@ func (c Cluster) WriteTable(w io.Writer) error {
 	fmt.Fprintln(table, "NAME\tID\tROLE\t"+zoneCell("ZONE")+"TERM\tAPPLIED\tLAG\tREVISION\tFILE\tIN USE\tSWAP")
 	var problems strings.Builder
 	for _, r := range c.Replicas {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s", printable(r.Name), printable(r.ID), printable(string(r.Role)), zoneCell(r.Zone))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s", printable(r.Name), printable(r.ID), printable(r.describeRole()), zoneCell(r.Zone))
 		if !r.answered() {
 			fmt.Fprintln(table, "-\t-\t-\t-\t-\t-\t-")
 			continue
@@ -49,6 +49,13 @@ func (c Cluster) WriteTable(w io.Writer) error {
 		fmt.Fprint(table, "\n", problems.String())
 	}
 	return table.Flush()
+}
+
+func (r Replica) describeRole() string {
+	if r.Partial {
+		return "partial replica"
+	}
+	return string(r.Role)
 }
 
 // crowdedZone returns a zone without whose voters there is no majority, if there is one.

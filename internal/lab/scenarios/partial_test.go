@@ -242,6 +242,14 @@ func TestPartialReplicaNeverPassesForAWholeOne(t *testing.T) {
 		})
 	}
 
+	s.eventually("the status tells the kinds apart", func() error {
+		table, err := s.command(whole, "status")
+		if strings.Count(table, "partial replica") != 3 || strings.Count(table, "read replica") != 1 {
+			return errors.Join(err, errors.New(table))
+		}
+		return nil
+	})
+
 	below, err := s.AddReadReplica(partial)
 	s.must(err)
 	s.awaitLog(below, "not in a cluster yet")
