@@ -90,12 +90,16 @@ func TestPowerCutLongAfter(t *testing.T) {
 			r.restarts = 1
 			r.converge()
 			r.startLoad()
+			step := "log.trim.remove"
+			if r.victim == r.partial { // whose log stays empty
+				step = "flush.rootsync"
+			}
 			for range 2 { // the first segment to go may hold only older entries
 				r.set(fault.Plan{})
-				r.await("a segment to be freed", func(ctx context.Context) error {
+				r.await("the step "+step, func(ctx context.Context) error {
 					_, err := r.ledger.write(ctx, r.victim, 64<<10)
-					if passed, _ := r.disk().Passed(); !slices.Contains(passed, "log.trim.remove") {
-						return errors.Join(err, errors.New("none has been"))
+					if passed, _ := r.disk().Passed(); !slices.Contains(passed, step) {
+						return errors.Join(err, errors.New("it has not been passed"))
 					}
 					return nil
 				})

@@ -57,6 +57,8 @@ type rig struct {
 	// victim is the node whose disk is broken. It is the first unless a test picks another.
 	victim   *cluster.Node
 	stopLoad func()
+	// partial, unless it is nil, is a node that holds only heldKeys.
+	partial *cluster.Node
 	// restarts is how often await may still start the victim, if it finds it down.
 	restarts int
 }
@@ -237,8 +239,12 @@ func (r *rig) converge() {
 func (r *rig) checkKeys(n *cluster.Node, acknowledged map[string]int64) {
 	r.t.Helper()
 	newest := slices.Max(slices.Collect(maps.Values(acknowledged)))
+	own := everyKey
+	if n == r.partial {
+		own = heldKeys
+	}
 	r.await("the keys of "+n.Name, func(ctx context.Context) error {
-		keys, err := pb.NewKVClient(n.Conn()).Range(ctx, everyKey)
+		keys, err := pb.NewKVClient(n.Conn()).Range(ctx, own)
 		if err != nil {
 			return err
 		}
@@ -253,6 +259,12 @@ func (r *rig) checkKeys(n *cluster.Node, acknowledged map[string]int64) {
 func (r *rig) compareReplicas(ctx context.Context) error {
 	var states []string
 	for _, n := range r.Nodes() {
+		if n == r.partial { // which gives no hash, but is healthy only if its own file is up to date
+			if err := n.WaitHealthy(ctx); err != nil {
+				return err
+			}
+			continue
+		}
 		status, err := n.Status(ctx)
 		if err != nil || status.IsLearner && !n.ReadReplica {
 			return errors.Join(fmt.Errorf("%s is not a running voter", n.Name), err)

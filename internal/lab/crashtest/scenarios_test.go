@@ -70,7 +70,7 @@ var (
 )
 
 func scenarios() []scenario {
-	return slices.Concat(startScenarios(), servingScenarios(), swapScenarios(), restoreScenarios())
+	return slices.Concat(startScenarios(), servingScenarios(), swapScenarios(), partialScenarios(), restoreScenarios())
 }
 
 // A sole voter has no peer to make up for what it loses, so it is the stricter
