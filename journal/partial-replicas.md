@@ -92,4 +92,4 @@ A hundred empty ones on two cores were all ready in 3 to 4 s.
 
 ## Not done
 
-It has not run on separate machines here, nor with TLS or many tokens under load. The crash-point tests do not cover the building of its file: torture's disk faults and the simulator's do.
+It has not run on separate machines here, nor with TLS or many tokens under load. Crash points for the building of its file came with [its review](review-of-rounds-replies-and-partial-replicas.md).

@@ -38,6 +38,7 @@ func testEverythingMoves(t *testing.T, version string) {
 	m.check(m.run(true, "Clients can move over", "status", "--wait"))
 	root := m.client(m.ours, "root", "r")
 	m.ok(m.ours.AddReadReplica())
+	m.ok(m.ours.AddPartialReplica("k/"))
 	m.check(m.ours.WaitHealthy(m.ctx))
 	app := m.client(m.ours, "app", "a")
 	m.ok(root.Compact(m.ctx, m.churn(app, "k/through/")))

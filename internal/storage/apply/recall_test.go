@@ -50,17 +50,23 @@ func (m *machine) apply(command state.Command, done func(state.Result)) {
 
 // finishJob has the others apply the same steps.
 func (m *machine) finishJob(others ...*machine) {
-	for {
-		view := m.backend.Pin()
-		step, err := new(state.Plan).Next(view, 1)
-		view.Release()
-		if check(m.t, err); step == nil {
-			return
-		}
-		for _, each := range append(others, m) {
-			each.apply(step, nil)
-		}
+	for more := true; more; {
+		more = m.step(others...)
 	}
+}
+
+// step reports false if there is no job.
+func (m *machine) step(others ...*machine) bool {
+	view := m.backend.Pin()
+	step, err := new(state.Plan).Next(view, 1)
+	view.Release()
+	if check(m.t, err); step == nil {
+		return false
+	}
+	for _, each := range append(others, m) {
+		each.apply(step, nil)
+	}
+	return true
 }
 
 func (t *trial) writeMany() {
@@ -126,6 +132,39 @@ func TestACompactionTakesNoRecentReplyAway(t *testing.T) {
 	w.apply(w.entry(&pb.CompactionRequest{Revision: w.mark().Revision}).Command, nil)
 	check(t, w.backend.AwaitSwept(t.Context(), w.mark().Revision))
 	trial.expectRecalled()
+}
+
+func TestRepliesAreReadAlikeOnBothSidesOfASweptFloor(t *testing.T) {
+	trial := newTrial(t)
+	trial.writeMany()
+	w := trial.witness
+	for floor := int64(2); floor < w.mark().Revision; floor += 97 {
+		w.apply(w.entry(&pb.CompactionRequest{Revision: floor}).Command, nil)
+		check(t, w.backend.AwaitSwept(t.Context(), floor))
+		trial.expectRecalled()
+	}
+}
+
+// A deletion hides its changes until its last step, and an expiry shows them from its first.
+func TestRepliesAreReadAlikeAtEveryStepOfALaterJob(t *testing.T) {
+	trial := newTrial(t)
+	trial.writeMany()
+	w := trial.witness
+	const lease = 7
+	w.apply(w.entry(&pb.LeaseGrantRequest{ID: lease, TTL: 60}).Command, nil)
+	expiry := state.Expire([]state.LeaseStamp{{ID: lease, Renewed: w.Applied()}})
+	for _, job := range []state.Command{w.entry(&pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}).Command, expiry} {
+		for i := range 10 {
+			w.apply(w.entry(&pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: lease}).Command, nil)
+		}
+		steps := 0
+		for w.apply(job.AsJob(), nil); w.step(); steps++ {
+			trial.expectRecalled()
+		}
+		if steps < 10 {
+			t.Fatalf("the job took %d steps", steps)
+		}
+	}
 }
 
 func TestASenderWhoseFileSkipsTheEndOfItsJobLearnsTheOutcomeFromAPeer(t *testing.T) {
