@@ -62,6 +62,16 @@ On the first machine, eadf1a9 met the slow device in both of its runs, with a wr
 The governor alone is known only from a model (`bulk_test.go`), where it halves the queue. Two pairs of real runs were planned for it, but the host kept 12 to 16 processors waiting.
 With the slow removal, discards took at most 6% of a second after the catch-up.
 
+**Peak rates.** Three voters on nine cores, with values of 250 to 750 B, since the benchmark has none of 256 B. Writes answered a second, one run of 5 s each. The processors were full, and the rest were refused.
+
+| Offered | New | eadf1a9 |
+|---|---|---|
+| 160,000 puts | 157,000 | 138,000 |
+| 250,000 puts | 116,000 | 125,000 |
+| 150,000 compare-and-swaps | 134,000 | 115,000 |
+
+The two builds differ by much more than this entry's changes. In the fleet's runs above, a request cost 234 to 245 µs, against 221.
+
 ## What is left
 
 **60,000 writes a second of 1.4 KB are not mended.** The files grow to 5.5 GB, so the device is slow before the replica returns, and four replicas need 590 MB/s. Staging got 120 MB/s, there was no catch-up in 25 s, and writes failed.
