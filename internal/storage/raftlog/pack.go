@@ -14,12 +14,15 @@ const (
 	mostPacked = 2 << 20
 	// packRest is how many frames go as they are after one that would not shrink.
 	packRest = 15
+	// The log shrinks at most mostShrink times, since only later writes push a purged value out of its files.
+	mostShrink = 4
 )
 
 // A packer compresses the entries of frames.
 type packer struct {
 	buf     []byte
 	resting int
+	excess  int // bytes that were saved beyond mostShrink
 }
 
 // pack returns the compressed form of a frame's entries, which is valid until the next call, or nil if they should go as they are.
@@ -37,6 +40,11 @@ func (p *packer) pack(entries []byte) []byte {
 	}
 	if len(packed) > len(entries)*7/8 {
 		p.resting = packRest
+		return nil
+	}
+	p.excess = max(p.excess+len(entries)/mostShrink-len(packed), 0)
+	if saved := len(entries) - len(packed); p.excess >= saved {
+		p.excess -= saved
 		return nil
 	}
 	return packed

@@ -101,3 +101,22 @@ func TestPackedFrameIsTornOrDamagedAsAnyOther(t *testing.T) {
 		must(t, l.Close())
 	}
 }
+
+// An operator who wants a value out of the log writes filler, which has to fill the files too.
+func TestFillerTakesRoomHoweverWellItCompresses(t *testing.T) {
+	const batches, size = 40, 100 << 10
+	l := open(t, t.TempDir())
+	defer l.Close()
+	l.Upgrade()
+	var written int64
+	for range batches {
+		filler := entry(l.last+1, 1, size)
+		clear(filler.Data)
+		l.Append([]*raftpb.Entry{filler}, &raftpb.HardState{Term: new(uint64(1))})
+		must(t, l.Sync())
+		written += l.writer.end - l.writer.frames[0].start
+	}
+	if written < batches*size/5 || written > batches*size/3 {
+		t.Errorf("%d bytes of zeros took %d on disk, want about a quarter", batches*size, written)
+	}
+}
