@@ -17,8 +17,8 @@ const (
 // of a full stream drop out of their cohort and need the same events again. A few slow clients hold nobody up.
 type pacer struct {
 	fed   []*Stream
-	most  int // of them may be filling
-	until time.Time
+	most  int       // of them may be filling
+	until time.Time // zero between waits. New events, which go out meanwhile, must not put it off
 	poll  *time.Timer
 }
 
@@ -30,7 +30,7 @@ func (p *pacer) init(wake func()) {
 // feed notes a stream that is being given part of a backlog.
 func (p *pacer) feed(s *Stream) {
 	if !s.fed {
-		s.fed, p.fed, p.until = true, append(p.fed, s), time.Time{}
+		s.fed, p.fed = true, append(p.fed, s)
 	}
 }
 
@@ -55,7 +55,7 @@ func (p *pacer) holds() bool {
 	for _, s := range p.fed {
 		s.fed, s.slow = false, crowded
 	}
-	p.fed = slices.Delete(p.fed, 0, len(p.fed))
+	p.fed, p.until = slices.Delete(p.fed, 0, len(p.fed)), time.Time{}
 	return false
 }
 

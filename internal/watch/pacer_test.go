@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // crowdWithBacklog returns clients that are due a small part of a backlog which is larger than the shelf, and one that is due only its end.
@@ -49,5 +50,33 @@ func TestCrowdThatStopsReadingHoldsABacklogUpOnce(t *testing.T) {
 		if quiet.expect(last); time.Since(began) >= lagCheckInterval+watchLag+2*pacerPatience { // by synctest's clock
 			w.t.Errorf("the other watcher waited for %v", time.Since(began))
 		}
+	})
+}
+
+func TestClientsThatStopReadingHoldUpNoReplayWhileAPeerLendsNewEvents(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for range leastFilling {
+			w.connect(nobody).watch(key("unread"))
+		}
+		w.connectWithWindow(caller{}, 1000).watch(key("busy"))
+		write := func() {
+			w.Do(put("busy", "v"))
+			w.level(w.helpers[:]...)
+			time.Sleep(2 * borrowPause)
+		}
+		old := w.Do(put("old", "v")).Revision
+		write()
+		time.Sleep(lagCheckInterval + watchLag)
+		w.Do(put("unread", strings.Repeat("v", streamBytes/2)))
+		write()
+		late := w.connect(nobody)
+		late.watch(&pb.WatchCreateRequest{Key: []byte("old"), StartRevision: old})
+		for began := time.Now(); time.Since(began) < 3*pacerPatience; { // by synctest's clock
+			write()
+		}
+		if behind := w.hub.behind.Load(); behind > 0 {
+			w.t.Errorf("%d watchers are still behind", behind)
+		}
+		late.expect(fmt.Sprint(old, " PUT old=v"))
 	})
 }
