@@ -100,7 +100,7 @@ type lenderLine struct {
 
 var _ watch.PackingLine = lenderLine{}
 
-func (l lenderLine) Packs(size int) bool { return l.packing.Allows(size) }
+func (l lenderLine) Packs(size int) bool { return !l.Encrypted() && l.packing.Allows(size) }
 
 func (l lenderLine) WriteFrames(frames ...[]byte) error {
 	return writeWithin(l.Conn, lineStuck, frames)
