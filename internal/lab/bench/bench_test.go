@@ -181,6 +181,14 @@ func TestLateReadSecondsCoverTheReturnUntilTheEnd(t *testing.T) {
 	}
 }
 
+func TestACrowdThatTheLoadGeneratorHeldBackIsWarnedOf(t *testing.T) {
+	for waited, want := range map[time.Duration]bool{100 * time.Millisecond: false, time.Second: true} {
+		if s := swapWith(func(_ *Result, observe observer) { observe(record.Backlog, 11*time.Second, waited, nil) }); s.Lagged != want {
+			t.Errorf("after dials waited for %v, the warning is %t", waited, s.Lagged)
+		}
+	}
+}
+
 func TestEachGateCanFail(t *testing.T) {
 	for gate, change := range map[string]func(*Result, observer){
 		"no wrong answer":     func(r *Result, _ observer) { r.Record.WrongAnswer(errors.New("stale")) },

@@ -126,7 +126,8 @@ func summarize(r *Result) Summary {
 			s.OtherInstalls += trace.Installs
 		}
 	}
-	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag
+	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag ||
+		s.During.Latency[record.Backlog].P99 > longestWait // so the servers met a thinner crowd than was planned
 	s.Gates = gates(r, s)
 	s.Passed = len(failed(s.Gates)) == 0
 	return s
