@@ -173,6 +173,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [breaking-identity](breaking-identity.md) | A model-run test of proofs, epochs and the store ID on real processes, and its five finds |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model-made review of every changed test and gate: what was restored, and what was accepted |
+| [review-of-packing-and-pacing](review-of-packing-and-pacing.md) | A model-made review of packed frames, paced backlogs, previews and changed tests: three faults and a lost warning |
 
 ## Bugs
 
