@@ -26,6 +26,8 @@ A model that wrote none of the code read these, the short job without rests, and
 | New: random ranges and replays, with values of up to 600 kB, at partial replicas that were fed, that leapt and that took a file | The voter's answers |
 | New: over 300 replies recalled at each step of a later deletion and expiry, and on both sides of swept floors | The leader's replies |
 | A migration from etcd with a partial replica, TLS and users | Passed |
+| Four torture runs of 40 s with two partial replicas: two with the race detector, and two with TLS and users | Every promise held, through 112 faults |
+| Sixteen new seeds of the simulator | One failed: see below |
 
 Five voters under a checked load had their leader paused, four times for each length, on a busy machine. Every promise held, and a lease of 3 s lasted. The table counts the elections.
 
@@ -39,5 +41,9 @@ The pauses grew in order, so the voters had learned patience from the shorter on
 
 ## Left as it is
 
+- **Leases before a migration's cut.** `TestPromisesHoldThroughAMigrationWithCrashes` passed 9 runs of 9. With two partial replicas added, on a busy machine, it failed 6 of 11, at voters too, and always before the cut.
+  In five a lease ended early. The migration revokes none, and in two etcd's log has a burst of revocations, so the likely cause is etcd#15247. But one run that paused the leader of an etcd alone did not show it, so that is not proven.
+  In the sixth, etcd's members applied a revocation up to 3.5 s apart, and a renewal in between was answered with its TTL.
+- **Seed 77101** failed once, and passed when run again. A login was refused after 220 ms while a draining leader handed over, with round trips of 30 ms and syncs of 20 ms. The simulator counts that as a failed write in a rolling restart.
 - An upstream decides between deltas and a file by its newest floor, not by that of the leap's view. A compaction just after a job can so cost a partial replica a needless file. This was read, and not run.
 - Each request for outside events carries every watched range. That was not measured with many thousands.
