@@ -197,8 +197,9 @@ func (s lockService) contend(ctx context.Context, name []byte, lease int64, valu
 	put := putOp(&pb.PutRequest{Key: own.Key, Value: value, Lease: lease})
 	enter := ifCreatedAt(own.Key, 0, put)
 	enter.Failure = []*pb.RequestOp{put, rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
-	entered, err := s.seeThrough(ctx, enter)
-	if err != nil {
+	lasting, cancel := pastCaller(ctx)
+	entered, err := s.kv.Txn(lasting, enter)
+	if cancel(); err != nil {
 		return nil, nil, err
 	}
 	if own.Rev = entered.Header.Revision; !entered.Succeeded {
@@ -255,14 +256,15 @@ func (s lockService) withdraw(ctx context.Context, c contender) {
 		}
 		leave.Compare = append(leave.Compare, createdAt(c.ahead.Key, c.ahead.CreateRevision))
 	}
-	_, _ = s.seeThrough(ctx, leave) // or else its lease ends it
+	lasting, cancel := pastCaller(ctx)
+	defer cancel()
+	// It goes past the guard, whose refusal would keep everyone else waiting. If it fails, the lease ends the key.
+	_, _ = s.replica.Write(lasting, s.credential(ctx), leave)
 }
 
-// seeThrough finishes a write even if the caller has left.
-func (s lockService) seeThrough(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	lasting, cancel := context.WithTimeout(context.WithoutCancel(ctx), contenderWriteTimeout)
-	defer cancel()
-	return s.kv.Txn(lasting, request)
+// pastCaller returns a context in which a write finishes even if the caller has left.
+func pastCaller(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), contenderWriteTimeout)
 }
 
 // patiently repeats a read through an election or an overload, which must not cost a waiter its place. A dispute ends the wait.

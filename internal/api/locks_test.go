@@ -10,8 +10,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/state/quota"
 )
 
 func TestLockServiceQueuesWithClientLocks(t *testing.T) {
@@ -102,4 +104,21 @@ func TestWaitForALockOutlastsAnIdleToken(t *testing.T) {
 	idle.post("/v3/lock/lock", `{"name":"bA==","lease":1}`, `"key"`)
 	c.as("root").post("/v3/lock/lock", `{"name":"bA=="}`, `"key"`)
 	idle.post("/v3/kv/range", keyed("k"), "invalid auth token")
+}
+
+func TestAWaiterThatGivesUpLeavesTheQueueInSpiteOfARateLimit(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	client := h.client(h.Node(0))
+	locks, request := v3lockpb.NewLockClient(client.ActiveConnection()), &v3lockpb.LockRequest{Name: []byte("l")}
+	held := must(locks.Lock(h.ctx, request))
+	soon, cancel := context.WithTimeout(h.ctx, 15*time.Second)
+	defer cancel()
+	changes := client.Watch(soon, "l/", clientv3.WithPrefix(), clientv3.WithRev(held.Header.Revision+1))
+	waiting, leave := context.WithCancel(h.ctx)
+	go func() { _, _ = locks.Lock(waiting, request) }()
+	<-changes
+	must(admin.ChangeQuota.Call(h.ctx, client.ActiveConnection(), quota.Change{Rate: &quota.Rate{Pattern: []byte("l/"), Reads: quota.Unlimited}}))
+	if leave(); len((<-changes).Events) == 0 {
+		t.Error("its key stays, and will hold the lock for nobody")
+	}
 }
