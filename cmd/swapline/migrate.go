@@ -46,11 +46,15 @@ type migrateStatusCommand struct {
 }
 
 func (c *migrateStatusCommand) Run(ctx context.Context) error {
-	for told := ""; ; {
+	for told, answered := "", time.Now(); ; {
 		report, err := c.order(ctx, rootLogin{clientTLS: c.clientTLS}, migrate.Order{Verb: migrate.Status}, migrateStatusLimit)
 		if err != nil {
+			if c.Wait && time.Since(answered) < migrateStatusLimit && wait.Sleep(ctx, migratePoll) { // replicas may be starting, or electing
+				continue
+			}
 			return err
 		}
+		answered = time.Now()
 		if text := c.describe(report); text != told {
 			fmt.Print(text)
 			told = text

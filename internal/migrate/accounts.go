@@ -29,9 +29,11 @@ func (m *Migration) stamp(ctx context.Context) (uint64, error) {
 }
 
 func (m *Migration) copyRights(ctx context.Context) error {
-	if stamp, err := m.stamp(ctx); err != nil || stamp <= m.record.Load().Rights {
+	stamp, err := m.stamp(ctx)
+	if err != nil || stamp <= m.record.Load().Rights {
 		return err
 	}
+	m.seenStamp.Store(stamp)
 	ctx, cancel := context.WithTimeout(ctx, rightsLimit)
 	defer cancel()
 	theirs, err := m.etcd.Rights(ctx)
@@ -41,8 +43,9 @@ func (m *Migration) copyRights(ctx context.Context) error {
 	return m.storeAccounts(ctx, theirs, false)
 }
 
+// copyPasswords does not wait for copyRights, which gets nowhere while users or roles keep changing.
 func (m *Migration) copyPasswords(ctx context.Context) error {
-	if r := m.record.Load(); r.Passwords == r.Rights {
+	if r := m.record.Load(); r.Passwords >= max(r.Rights, m.seenStamp.Load()) {
 		return nil
 	}
 	return m.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return m.storeAccountsOf(ctx, s) })

@@ -26,7 +26,8 @@ var (
 	// ErrCopying refuses a client.
 	ErrCopying = status.Error(codes.Unavailable, "swapline: this cluster is still copying from etcd")
 	// etcd would drop the hash, and give the user an empty password.
-	errHash = status.Error(codes.FailedPrecondition, "swapline: this cluster follows an etcd, which takes a password and not its hash")
+	errHash    = status.Error(codes.FailedPrecondition, "swapline: this cluster follows an etcd, which takes a password and not its hash")
+	errLockOut = status.Error(codes.FailedPrecondition, "swapline: this could lock the cluster out of the etcd that it follows: do it after the cut")
 )
 
 // Index returns one at which the mirror has every write that etcd acknowledged before the call.
@@ -70,6 +71,9 @@ func (m *Migration) send(ctx context.Context, c state.Credential, request proto.
 		if err := m.admit(ctx, c, request); err != nil {
 			return nil, err
 		}
+		if m.mayLockOut(request) {
+			return nil, errLockOut
+		}
 		reply, err := etcd.Call[etcd.Reply](ctx, m.etcd, request)
 		switch {
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
@@ -78,6 +82,22 @@ func (m *Migration) send(ctx context.Context, c state.Credential, request proto.
 			return nil, err
 		}
 	}
+}
+
+// mayLockOut reports whether a request changes how this cluster must log in to etcd. Without a login, no keep-alive gets there.
+func (m *Migration) mayLockOut(request proto.Message) bool {
+	own := m.opts.Source.User
+	switch request := request.(type) {
+	case *pb.AuthEnableRequest:
+		return !etcd.Authenticates(m.record.Load().Rights)
+	case *pb.AuthUserChangePasswordRequest:
+		return request.Name == own
+	case *pb.AuthUserDeleteRequest:
+		return request.Name == own
+	case *pb.AuthUserRevokeRoleRequest:
+		return request.Name == own && request.Role == "root"
+	}
+	return false
 }
 
 // outcome turns the error of a call to etcd into etcd's answer, a refusal, or an unknown outcome.

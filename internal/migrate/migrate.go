@@ -64,6 +64,8 @@ type Migration struct {
 	active   atomic.Bool
 	record   atomic.Pointer[record]
 	progress progress
+	// seenStamp is one that etcd's users and roles have had.
+	seenStamp atomic.Uint64
 
 	// Each of these is held while its part of the state is read and changed.
 	recording, leasing, accounting, cutting sync.Mutex

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -79,8 +78,8 @@ func voterIDs(r backend.Reader) (ids []uint64, _ error) {
 }
 
 func (u *update) changeAuth(req proto.Message, e envelope) error {
-	if m, err := MigrationOf(u.r); err != nil || m.Mirrors() {
-		return cmp.Or(err, ErrMirror)
+	if err := refuseMirror(u.r, ErrMirror); err != nil {
+		return err
 	}
 	changed, recheck, err := auth.Apply(u.batch, req, auth.Command{Kind: byte(e.kind), Secret: e.secret, Body: e.body})
 	u.effects.AuthChanged, u.effects.Recheck = u.effects.AuthChanged || changed, append(u.effects.Recheck, recheck...)

@@ -82,6 +82,9 @@ func (u *update) changeHold(body []byte) error {
 	if err := u.caller.MayAdminister(); err != nil {
 		return err
 	}
+	if err := refuseMirror(u.r, errEtcdDecides); err != nil {
+		return err
+	}
 	d := schema.Decoder{Rest: body}
 	verb, next := holdVerb(d.Int()), decodeHold(&d)
 	now, err := LeaseHold(u.r)

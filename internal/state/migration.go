@@ -62,6 +62,7 @@ var (
 	ErrMirror         = status.Error(codes.FailedPrecondition, "swapline: this store follows an etcd, and takes no write of its own before the cut")
 	ErrNotEmpty       = status.Error(codes.FailedPrecondition, "swapline: this store has data of its own, and only a new one can follow an etcd")
 	ErrMigrationMoved = status.Error(codes.Aborted, "swapline: the migration has moved on")
+	errEtcdDecides    = status.Error(codes.FailedPrecondition, "swapline: etcd still takes this store's writes and ends its leases, so this would have no effect: do it after the cut")
 	ErrPartialCopy    = status.Error(codes.FailedPrecondition, "swapline: the data is a mirror of an etcd, and was in the middle of copying from it")
 )
 
@@ -75,6 +76,15 @@ func MigrationOf(r backend.Reader) (m Migration, _ error) {
 		return m, schema.Damaged("malformed migration")
 	}
 	return m, nil
+}
+
+// refuseMirror returns the refusal if r is a mirror.
+func refuseMirror(r backend.Reader, refusal error) error {
+	m, err := MigrationOf(r)
+	if m.Mirrors() {
+		return refusal
+	}
+	return err
 }
 
 func (m Migration) append(b []byte) []byte {

@@ -38,6 +38,11 @@ func (u *update) changeQuota(body []byte) error {
 	if err := change.Validate(); err != nil {
 		return err
 	}
+	if change.Quota != nil || change.Cap != nil && change.Cap.Leases != quota.Unlimited {
+		if err := refuseMirror(u.r, errEtcdDecides); err != nil {
+			return err
+		}
+	}
 	if user := change.LimitedUser(); user != "" {
 		if err := auth.RequireUser(u.r, user); err != nil {
 			return err

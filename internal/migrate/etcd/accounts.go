@@ -20,6 +20,9 @@ func StampOf(a auth.Accounts) uint64 {
 	return 2 * a.Revision
 }
 
+// Authenticates reports whether authentication is on at a stamp.
+func Authenticates(stamp uint64) bool { return stamp%2 == 1 }
+
 // Stamp is [StampOf] etcd's users and roles now.
 func (c *Cluster) Stamp(ctx context.Context) (uint64, error) {
 	a, err := c.authStatus(ctx)

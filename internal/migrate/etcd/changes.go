@@ -110,12 +110,17 @@ func (f *feed) watchPresent(ctx context.Context, m *member) (stream watchStream,
 }
 
 // awaitStall returns once the revision that a member has sent stands still, though etcd has more or does not say.
+// It also returns once etcd denies this client. An open watch would go on, while the rights that protect its keys could not be copied.
 func (f *feed) awaitStall(ctx context.Context, sent *atomic.Int64) error {
 	for wait.Sleep(ctx, stallTime/2) {
 		before := sent.Load()
 		asking, cancel := context.WithTimeout(ctx, stallTime)
-		newest, _ := f.Revision(asking) // after a failure, the next member is asked
-		if cancel(); newest > before && wait.Sleep(ctx, stallTime) && sent.Load() == before {
+		newest, err := f.Revision(asking) // after a failure, the next member is asked
+		lockedOut := errors.Is(err, errNotRoot) && asking.Err() == nil
+		if cancel(); lockedOut {
+			return err
+		}
+		if newest > before && wait.Sleep(ctx, stallTime) && sent.Load() == before {
 			return errStalled
 		}
 	}

@@ -50,6 +50,8 @@ var oldest, firstUnknown = semver.Version{Major: 3, Minor: 5}, semver.Version{Ma
 // ErrNotSent is in the error of a call that etcd has certainly not carried out.
 var ErrNotSent = errors.New("cannot use etcd")
 
+var errNotRoot = fmt.Errorf("%w as root", ErrNotSent)
+
 // Settings say how to reach an etcd.
 type Settings struct {
 	// Endpoints has a client URL of each member.
@@ -182,7 +184,7 @@ func (c *Cluster) leave(m *member) {
 	c.current.CompareAndSwap(m.place, (m.place+1)%int32(len(c.members)))
 }
 
-// use makes calls to one member. It makes them again only after a login.
+// use makes calls to one member. It makes them again only if etcd has denied them.
 func (c *Cluster) use(ctx context.Context, calls func(context.Context, *member) error) error {
 	m, err := c.pick(ctx)
 	if err != nil {
@@ -198,29 +200,38 @@ func (c *Cluster) use(ctx context.Context, calls func(context.Context, *member) 
 // denials are how etcd refuses a caller who is not known to be root.
 var denials = []error{rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCPermissionDenied}
 
-// denied goes by the text, since some of etcd's services send these errors without their prefix and code.
-func denied(err error) bool {
-	return err != nil && slices.ContainsFunc(denials, func(denial error) bool {
-		return strings.HasSuffix(err.Error(), strings.TrimPrefix(rpctypes.ErrorDesc(denial), "etcdserver:"))
+// isAny goes by the text, since some of etcd's services send their errors without the prefix and code.
+func isAny(err error, known ...error) bool {
+	return err != nil && slices.ContainsFunc(known, func(one error) bool {
+		return strings.HasSuffix(err.Error(), strings.TrimPrefix(rpctypes.ErrorDesc(one), "etcdserver:"))
 	})
 }
 
+// isJWT tells the one credential that any change of users outdates. With the others, only the calls under way fail.
+// A login would not do for those: etcd finishes none while its users keep changing.
+func isJWT(token string) bool { return strings.Count(token, ".") == 2 }
+
 func (c *Cluster) asRoot(ctx context.Context, m *member, calls func(context.Context, *member) error) error {
-	const mostLogins = 2 // users may change again while it logs in
-	for logins := 0; ; logins++ {
+	const mostLogins, mostTries = 2, 8 // users may change again meanwhile
+	for logins, tries := 0, 1; ; tries++ {
 		token, with := c.token.Load(), ctx
 		if *token != "" {
 			with = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, *token)
 		}
 		err := calls(with, m)
-		if !denied(err) {
+		switch overtaken := isAny(err, rpctypes.ErrGRPCAuthOldRevision) && !isJWT(*token); {
+		case !isAny(err, denials...):
 			return err
-		}
-		if c.settings.User != "" && logins < mostLogins {
+		case overtaken && tries < mostTries:
+			continue
+		case overtaken:
+			return fmt.Errorf("%w: its users or roles keep changing", ErrNotSent)
+		case c.settings.User != "" && logins < mostLogins:
+			logins++
 			err = c.logIn(ctx, m, token)
 		}
 		if err != nil {
-			return fmt.Errorf("%w as root (%s): see --migrate-user", ErrNotSent, status.Convert(err).Message())
+			return fmt.Errorf("%w (%s): see --migrate-user", errNotRoot, status.Convert(err).Message())
 		}
 	}
 }
