@@ -52,9 +52,17 @@ func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 		}
 	}
 	for _, n := range m.etcd.Nodes() { // one of them has the watch
+		leader, err := m.etcd.Leader(m.ctx)
+		m.check(err)
 		n.Pause()
 		m.requireEtcdGoesOnWithout(n)
-		n.Resume()
+		if n != leader {
+			n.Resume()
+			continue
+		}
+		n.Kill() // a leader of etcd that resumes may revoke live leases, by its old timers
+		m.check(n.Start())
+		m.check(m.etcd.WaitHealthy(m.ctx))
 	}
 	m.eventually(func() error { return m.run(true, "Both have", "check") })
 	m.cut()
