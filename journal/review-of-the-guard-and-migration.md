@@ -25,3 +25,5 @@ So the test now kills a paused leader of etcd, and resumes only followers.
 Read, with nothing found: refusals by a lagging replica or after a grant, a refusal of a write that took effect, secrets or markup in the log, `top` and the page, the order of fence and cut, and reads through read replicas.
 
 Left as it is: the mirror authorises, so a right revoked on etcd itself lasts until it is copied. A migration that logs in by certificate does not keep that user from being deleted.
+Fairness also costs an honest user some latency where commits are slow. In the gate's model, with room to spare and a second user, a steady 6,000 writes a second were never refused and kept their median.
+Their 99th percentile was 2 ms with commits of 2 ms, 33 with 15, 66 with 30, and 164 with 80. At 1,000 a second and 80 ms it was 197.
