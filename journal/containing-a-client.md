@@ -37,6 +37,18 @@ had its compactor for a second user. Its write p99 went from 19 ms to 44, and in
 Now the queue must stand for 200 ms, and only a round that kept somebody waiting moves the bound. A compaction is no company. And a user whose backlog grows under the bound is let go,
 since a flood that sends as it is answered has a constant one. In the model of `gate_test.go`, with commits of 80 ms, such a load keeps its median, and its longest write takes 190 to 224 ms.
 A first try learnt its threshold from the burst that it had just released, and so held the load longer each time, up to 772 ms.
+With the compactor still counted as company, that fleet's write p99 was then 34 and 23 ms, and 26 and 40 in the swap, beside 39 and 28 with no guard. It was not run again after the three changes below.
+
+Letting go had a price. A flood whose client is short of processors piles up too, and one replica that lets go spoils the others' probes. That is inferred from these runs, not traced:
+
+| Version | The other user's median put, ms |
+|---|---|
+| Let go of any backlog that grows | 8.5, 33.8, 22.9 |
+| Not if the probe finds writes three times quicker | 9.8, 30.1, 12.2, and one run spoiled by a busy disk |
+| And a few quick writes do not end a standing queue | 11.6, 9.6, 51.2, 10.0 |
+| And not if writes were three times quicker before the queue | 11.1, 10.2, 13.7 |
+
+So the aim is met only narrowly, and missed in one run of three. With commits of 80 ms, a probe must also wait longer for the others to drain: the model's worst median of 20 runs went from 322 ms to 197.
 
 What is left: a flood that makes writes take under 10 ms is not held back, nor is a flood of reads. A user who only reads at another replica is not seen.
 
@@ -55,4 +67,5 @@ These come from b32ac4e, whose journal has the options for knowing a prefix's us
 ## Cost
 
 In the profiles of the leader and one follower in that fleet's steady stretch, at 045b52b1 with authentication on, the guard has 1.1% of 1,200 samples, and the hooks for `top` and the log 0.25%.
+In whole runs, which are noisy, a request took 266 and 261 µs without the guard, and 273, 269 and 275 with it and a second user, which is 3% more.
 Without users and limits, the guard is three atomic loads for a write and two for a read. Quotas and rate limits in use were not profiled.

@@ -14,8 +14,10 @@ const (
 	// Probes are probeSpacing apart, or the least power of two times that which fits basesPerProbe writes in a row.
 	probeSpacing  = 500 * time.Millisecond
 	basesPerProbe = 32
-	// A probe gives the other replicas drainTime to finish their writes, and then measures for at least as long.
+	// A probe gives the other replicas drainTime or more to finish their writes, and then measures for at least drainTime.
 	drainTime = 12 * time.Millisecond
+	// hearingTime is enough for the first probe, unless any write is slow.
+	hearingTime = 120 * time.Millisecond
 	// A bound that has kept nobody waiting for idleTime is lifted.
 	idleTime = time.Second
 )
@@ -27,6 +29,7 @@ const (
 // otherwise take the others' share of the flood for the cluster's own slowness. A wrong clock only loosens the bound.
 type bound struct {
 	units   int
+	setAt   time.Time
 	base    time.Duration // what a write takes without the flood
 	probing bool
 	probeAt time.Time
@@ -48,7 +51,7 @@ func newBound(underWay int, now time.Time) *bound {
 	if underWay >= torrentUnits {
 		units = torrentUnits
 	}
-	return &bound{units: units, probing: true, boundAt: now, round: round{began: now}}
+	return &bound{units: units, setAt: now, probing: true, boundAt: now, round: round{began: now}}
 }
 
 func (b *bound) admits(units int) bool {
@@ -73,7 +76,7 @@ func (b *bound) observe(began, now time.Time) bool {
 	case b.probing:
 	case r.bound && !now.Before(b.probeAt):
 		b.adjust(took, now)
-		b.probing, *r = true, round{began: now.Add(drainTime)}
+		b.probing, *r = true, round{began: now.Add(max(drainTime, 2*b.base))}
 	case lasted >= 2*max(took, b.target()):
 		b.adjust(took, now)
 		*r = round{began: now}
@@ -101,3 +104,11 @@ func (b *bound) adjust(took time.Duration, now time.Time) {
 }
 
 func (b *bound) target() time.Duration { return max(slowdown*b.base, b.base+leastDelay) }
+
+// blames reports whether writes that took so long may have been slow because of the flood.
+func (b *bound) blames(took time.Duration) bool {
+	if b.base == 0 {
+		return time.Since(b.setAt) < hearingTime
+	}
+	return took > (slowdown+1)*b.base
+}

@@ -3,7 +3,7 @@ package guard
 import "time"
 
 const (
-	// A flood is a queue that stands: for floodTime, each write that finds floodUnits of its user's under way takes over slowWrite.
+	// A flood is a queue that stands: for floodTime, most writes that find floodUnits of their user's under way take over slowWrite.
 	floodUnits = 64
 	floodTime  = 200 * time.Millisecond
 	slowWrite  = 10 * time.Millisecond
@@ -18,17 +18,47 @@ const (
 type floodWatch struct {
 	// The queue has stood from since to until, with at most peak units of one user's.
 	since, until time.Time
+	slow         int // how many more of its writes were slow than quick
 	peak         int
-	took         time.Duration // by the last of its writes
-	pardonEnds   time.Time
+	took         time.Duration // by its last writes, on average
+	// usual is about what a write takes with no queue ahead of it.
+	usual      time.Duration
+	unsampled  int
+	pardonEnds time.Time
 }
 
 // observe takes a write that has just ended, and that found so many units ahead of it.
 func (f *floodWatch) observe(began, now time.Time, ahead int) {
-	if f.took = now.Sub(began); f.took < slowWrite || began.Sub(f.until) > f.took || now.Before(f.pardonEnds) {
-		f.since, f.peak = now, 0
+	took := now.Sub(began)
+	if f.took += (took - f.took) / floodUnits; took < slowWrite {
+		f.slow--
+	} else {
+		f.slow = min(f.slow+1, torrentUnits)
+	}
+	if f.slow < 0 || began.Sub(f.until) > max(took, f.took) || now.Before(f.pardonEnds) {
+		f.since, f.slow, f.peak = now, 0, 0
 	}
 	f.until, f.peak = now, max(f.peak, ahead)
+}
+
+// samples reports whether to time a write that has little ahead of it.
+func (f *floodWatch) samples() bool {
+	const oneIn = 8
+	f.unsampled++
+	return f.unsampled%oneIn == 1
+}
+
+// noteUsual takes such a write's time. A slow one counts for little, since a flood elsewhere may be the cause.
+func (f *floodWatch) noteUsual(took time.Duration) {
+	const quickWeight, slowWeight = 4, 256
+	switch {
+	case f.usual == 0:
+		f.usual = took
+	case took < f.usual:
+		f.usual += (took - f.usual) / quickWeight
+	default:
+		f.usual += (took - f.usual) / slowWeight
+	}
 }
 
 // floods judges a user who has so many units under way.
@@ -37,11 +67,12 @@ func (f *floodWatch) floods(units int, now time.Time) bool {
 	return units >= torrentUnits || stood >= floodTime && now.Sub(f.until) < floodTime && now.After(f.pardonEnds)
 }
 
-// pardons reports whether a user who is held back, with so many units outstanding, is a load after all.
-func (f *floodWatch) pardons(units int) bool {
-	if units <= f.peak+f.peak/4+floodUnits || units >= torrentUnits {
+// pardons reports whether a user who is held back, with so many units outstanding, is a load after all. One that made
+// writes slow is not: a flood whose client is short of processors piles up too.
+func (f *floodWatch) pardons(units int, by *bound) bool {
+	if units <= f.peak+f.peak/4+floodUnits || units >= torrentUnits || by.blames(f.took) || f.usual > 0 && f.took > (slowdown+1)*f.usual {
 		return false
 	}
-	*f = floodWatch{pardonEnds: time.Now().Add(max(pardonTime, basesPerProbe*f.took))}
+	*f = floodWatch{usual: f.usual, took: f.took, pardonEnds: time.Now().Add(max(pardonTime, basesPerProbe*f.took))}
 	return true
 }

@@ -111,7 +111,7 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 	s := g.shareOf(user)
 	if g.bound == nil && s.units >= floodUnits {
 		g.suspect(s, c)
-	} else if g.bound != nil && g.flood.pardons(s.units+s.waiting.units) {
+	} else if g.bound != nil && g.flood.pardons(s.units+s.waiting.units, g.bound) {
 		g.bound = nil
 		passed, refused := g.release(s, time.Now())
 		defer passed.proceed(nil)
@@ -165,7 +165,7 @@ func (g *gate) hasRoom(s *share, t *Ticket) bool {
 
 func (g *gate) pass(s *share, t *Ticket) {
 	t.ahead, s.units = s.units, s.units+t.units
-	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits {
+	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits || g.flood.samples() {
 		t.since = time.Now()
 	}
 }
@@ -181,6 +181,8 @@ func (g *gate) leave(t *Ticket) {
 	t.share, s.units = nil, s.units-t.units
 	if g.bound == nil && t.ahead >= floodUnits {
 		g.flood.observe(t.since, time.Now(), t.ahead)
+	} else if g.bound == nil && !t.since.IsZero() {
+		g.flood.noteUsual(time.Since(t.since))
 	}
 	if g.bound != nil || s.waiting.length > 0 {
 		now := time.Now()
