@@ -251,3 +251,108 @@ Swapline's. The waits were 3-72 s. [The journal](every-feature-beside-etcd.md) h
 | lease-expiry, one run at e860e9f | 994 ms | | |
 
 The two on leases last ran beside etcd at 39ac21a, on six busy cores, where Swapline was 17 and 79 times as fast.
+
+## Read replicas
+
+**These figures are of the first release,** with its storage engine, and have not been measured again.
+
+The machines were virtual: 8 cores for each voter, and **one core for each read replica** and dense host.
+They were joined by user-space tunnels with a round trip of 2 ms or more. A tunnel runs on its machine's own cores: a
+saturated read replica got a third of its core. Processors differed by up to a factor of two. So the rates are far
+below those of real hardware, where one pinned core answered about 47,000 reads a second. Each figure is one run without TLS, and
+every answer was checked. The journal has every run, with its commit: [on 222 machines](small-read-replicas.md#222-machines), and
+[on 984](a-thousand-machines.md) with an earlier server, which the last two rows are from.
+
+| Measure | Goal | Measured | Verdict |
+|---|---|---|---|
+| Linearizable reads, from 5 to 100 read replicas | 80% of linear, and over 1,000,000/s | 1,341,000 and 1,420,000/s, at 91% and 96% | Met |
+| The leader's CPU, 200 read replicas against none | Within 20% | 1.58 against 1.46 cores, at 6,000 writes/s; 1.30 against 0.95 in a pair whose files differed | Met in one pair of two |
+| Write p99, the same | Within 20% | 23.0 against 24.1 ms; 25.1 against 21.0 ms | Met |
+| One write reaching 40,000 watchers, p99 | 100 ms | 104 and 123 ms (median 47 ms), on 200 read replicas at a tenth of the rates | Missed |
+| Five inner read replicas killed together: those below serve again | 1 s, no lease lost | 0.89 s at the longest, and no lease lost. With two frozen, 0.75 s | Met at half the Tidewater rates |
+| 100 empty read replicas joining, against one | 6 times | 13.6 s against 2.7 to 4.0 s, with 200 MB of values | Met |
+| An idle replica | 30 MB, 0.5% of a core | Voters: at most 17 MB; 0.50% at the median of 125, and at most 0.94%. Read replicas that feed none: 0.34-0.47% | Memory met; CPU missed by about half of the voters |
+| 1,000 machines, 3,000 replicas | | 984 machines and 3,215 replicas | See [under faults](#under-faults) |
+
+### Linearizable reads
+
+100 read replicas were attached, 54 to 64 of them one hop from a voter, and the cluster took 1,000 writes a second.
+Each loaded replica had one copy of the load on another machine, which kept reads in flight on four connections for 8 s.
+
+| In flight on each | Replicas under load | Reads/s | Of linear | p50 / p99 of the median replica | Longest attempt |
+|---|---|---|---|---|---|
+| 256 | 5 | 74,100 | | 11 / 72 ms | 263 ms |
+| 256 | 25 | 428,800 | 116% | 11 / 57 ms | 204 ms |
+| 256 | 50 | 804,900 | 109% | 12 / 60 ms | 282 ms |
+| 256 | 100, two runs | 1,420,400 and 1,341,300 | 96% and 91% | 14 / 66 ms | 264 ms and **1.08 s** |
+| 1,024 | 100 | 1,318,400 | | 76 / 209 ms | **1.04 s** |
+
+Those five were slow ones. Against the rate on 25, the runs on 100 are 83% and 78% of linear.
+
+The voters' machines stayed at most a third busy. Those one hop away were over 90% busy, of which the server had a third, and those below
+them 60%. **Readers that never pause can keep a one-core replica past the 500 ms limit**: 2 and 7
+of the 100 in the bold rows. These times are the client's, and include the tunnel.
+
+Copy I is below. Load the data first with `--load-only`, and join the results with `swapline bench merge`.
+
+```sh
+swapline bench --endpoints $READ_REPLICA --copies 100 --copy $I --start-at $START --skip-load \
+    --data 200MB --machines 400 --readers 102400 --reads 0 --serializable 0 --scans 0 --writes 1000 --keep-alives 100 \
+    --fault none --warmup 2s --steady 8s --json part-$I.json
+```
+
+### Under faults
+
+For three minutes, 984 machines ran two things under partitions and power cuts, with 607 histories recorded by
+`swapline torture record`. **Every history passed.**
+
+| | One large cluster | Dense hosts |
+|---|---|---|
+| Replicas | 5 voters and 200 read replicas, with a 1.6 GB file | 3,010, in 602 clusters on 490 hosts, with logs of 5 to 15 entries |
+| Load | Five recorders, at 100 requests/s each | 30 requests/s for each cluster |
+| Faults | 2 partitions, 4 power cuts (one of the leader), 1 disk lost | 2 partitions, 280 power cuts, 24 disks lost, 8,430 pauses, kills and stops |
+| Checked | 22,848 writes, 56,184 reads, 1 install | 1,118,031 writes, 2,022,127 reads, 6,078 installs |
+| Wrong answers, lost writes, leases ended early | None | None |
+| Slowest answer or refusal, from a replica that was answering pings | 310 ms | 455 ms |
+
+The 40,000 connections were not part of that run. They ran on 222 machines, with 200 read replicas and a 1.7-2.0 GB file. No answer
+was wrong and no lease was lost.
+
+| Share of the Tidewater rates | Faults | Read p50 / p99 | Reads that failed | Longest attempt at a running replica |
+|---|---|---|---|---|
+| Half, for 32 s | 5 inner replicas killed | 12.5 / 100 ms | None | 405 ms |
+| Half, for 112 s | 4 power cuts (one of the leader), 1 disk lost, 2 partitions, 2 freezes | 16 / 336 ms | None | 353 ms, in five histories that all passed |
+| All, four runs of 20-30 s | 4 inner replicas killed in one | 18-51 ms / 0.34-1.5 s | 0 to 21 of over a million | 456, **665, 742 and 986 ms** |
+
+**One-core read replicas on these machines hold half the rates, and only just carry the full ones.** Applying, flushing and compacting the
+writes take most of the server's share, whether or not it feeds others. Some machines are then full at any moment, and miss the 500 ms limit.
+
+## Sizing
+
+The costs here and in the next section were measured on the first release. Today's voters spend [about 20% more CPU](../docs/performance.md#the-full-load) on a request.
+
+- **Disk and memory:** the same as a voter. Each read replica has the whole file, and room for a second during a swap.
+  Leave enough memory for the page cache to hold the keys that are read. Under load, expect up to 300 MB of heap.
+- **CPU:** about 35 µs for each write in the cluster, whoever made it, and about 18 µs for each multiplexed read. At 6,000
+  writes a second that is a fifth of a core before the first read. A downstream adds up to a twentieth of a core.
+  **At those rates, give a read replica two cores or more.** The run on 200 machines has not been repeated with two.
+- **Voters:** make them alike. Any can become the leader, and a leader with one core slows the whole tree.
+- **Network:** each write of the Tidewater load is about 540 bytes in a feed, compressed, so 3.3 MB/s in, and up to 26 MB/s out of a read
+  replica and 53 MB/s out of a follower. Under TLS a feed is [not compressed](../docs/security.md): 9 MB/s in and up to 72 MB/s out.
+  Lower `--fan-out` on voters whose links cannot spare that.
+  A file is sent as fast as the link allows, so on a slow link with a long queue it delays the donor's clients too.
+- **Count:** a few large read replicas give lower latency than many small ones, and apply each write fewer times.
+  One with under three cores also spaces a fleet's reads and writes further apart, which adds up to 3 ms to their median.
+- **Broadcasts:** a value of S bytes that N clients watch is N × S bytes to send. One replica on four cores reached 8,000
+  watchers within 75 ms with values up to 10 KB, and in about 170 ms with one of 48 KB.
+- **Dense hosts:** most of an idle voter's CPU goes to heartbeats. With `--heartbeat-interval 200`, followers took
+  0.3% of a core and the leader 0.44%.
+
+## The next limit
+
+Every replica applies every write, so read replicas add no write capacity, and writes take from the reads of all of
+them. With c cores to itself and W writes a second, a read replica can answer about (c − 0.000035 W) / 0.000018 reads a
+second. For one core that is 44,000 at 6,000 writes, and zero at 28,000. With the third of a core that the machines above
+left it, it is zero at 9,500, before it has fed anyone. An inner replica's link fills at about the same rate as a whole core:
+8 × 540 B × W is 1 Gbit/s at 29,000 writes a second. A follower that feeds 16 gets there at 14,000. Past any of these, use larger machines, or split the keys among
+independent clusters.

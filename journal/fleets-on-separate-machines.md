@@ -55,3 +55,15 @@ The run at 100,000 kept the longer log of the other, so its voter needed no file
 `torture record` called the first of these runs broken, since partial replicas refuse to hash the whole store. That was the checker's fault. It found nothing else.
 
 More machines would not have answered anything more: the voters were under 3 cores busy, and each small machine's limit was its own core.
+
+## Again, with the late events mended
+
+The first runs left the first question open, since no size was held.
+So eight fresh machines ran 6bd1d81e. [Scaling](../docs/scaling.md#five-voters) has the figures. Every history passed, and still no size was held.
+
+- **Kubernetes, 250,000.** One voter sent its observer 54 MB/s of the 105 that it was owed, before any fault. The hosts of that voter and of a load machine kept 2.2 and 2.9 cores waiting.
+- **Kubernetes, 100,000.** Only the returning replica's events were late. It owed one stream about 340 MB, and sent 116 MB/s. Whether the tunnel, the window or the borrowing sets that rate is not known.
+- **Proxied, 250,000.** The steady stretch collapsed, with 100,000 packets a second at each load machine. At 94b0fb1, other machines had a read p99 of 78 ms there.
+  I did not run both builds on the same machines, so the day's changes to watches are not cleared. The recorder's promises held meanwhile, which points to the tunnels.
+
+Next time: more machines for the load, both builds in turn, and a plain TCP stream first, to know the tunnel's own limit.

@@ -4,19 +4,19 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 
 ## Machines held
 
-The target is 250,000 in each fleet. In three runs each, eba755f held that once for the Kubernetes fleet, once for the proxied and twice for the direct. A busy host spoiled one run of each.
-The third release failed all nine before its swap. The first two fleets also fail at times with 200,000, so no size is yet shown to be held every time: see [toward-250000](toward-250000.md).
+The target is 250,000 in each fleet. In three runs each, 8898affd held that once for the Kubernetes fleet, and twice each for the proxied and the direct. In all four misses the host kept 1 to 12 processors waiting.
+The third release failed all nine before its swap. 400,000 is held only before the swap. No fleet is held with TLS and authentication, or [on separate machines](fleets-on-separate-machines.md).
 
 ## Next, in order
 
-1. **Kubernetes:** writes queue after the return while the shared disk is busy. The 60,000 writes/s load fails in the same way. Write fewer bytes, or stage more gently.
-2. **Proxied:** the watch delay after the return is just over its limit. Time it with and without bc27917.
-3. **A failed leader:** in 2,000 simulator seeds, writes came back late in eight and a write at a survivor ended unknown in two. The seeds are 30714, 30811, 30932, 31214, 31284, 31378, 31820 and 31924, and 30933 and 31489.
-   The cause is not known. In 30811 and 30932 the failed voter was also still down at the end, probably because the story stopped early.
-4. **Crowds:** `crowd`, a power cut and five times the load all have reads over 500 ms. Pipelined reads are at 371,000 a second on five cores, and the read p50 is unchanged.
-5. **A large swap:** 14 GB takes 93 s and adds half to the memory. A new generation does not inherit `growth.last`, so its first flush is halved, which may slow a catch-up.
-6. **Not run:** 30 minutes of load, 32 GB, the fleets with TLS, `bench wide`, ramps above 350,000, each failure in each fleet, and separate machines. `docs/scaling.md` still has the first release's sizing.
-7. **Not begun:** `--follow-prefix`, `swapline migrate`, request limits, quotas, `top`, the archive, a standby region, and the manual's new layout.
+1. **Separate machines:** a returning replica's events are late even at 100,000. The proxied fleet collapsed at 250,000, perhaps in the tunnels; a regression is not ruled out.
+2. **Writes:** 60,000 a second still does not catch up, and the Kubernetes fleet has little margin on a slow disk. Try [compressing the file's records](sharing-the-disk.md). Peak puts are 157,000 a second, of 160,000.
+3. **TLS:** [handshakes](whose-delay.md) take 400 µs each, and the direct fleet fails at 190,000.
+4. **Reads over 500 ms:** [after a power cut](after-a-power-cut.md), at five times the load, and in the direct fleet's dark zone. With 40,000 logins, not measured since the fix.
+5. **[A read's cost](cost-of-a-read.md):** 1.0 million pipelined reads a second on a busy machine, of 1.2. Beside the peers, p50 is 1.5 to 1.7 ms (goal 1.2), and a request takes 115 µs (goal 85).
+6. **Not run:** 30 minutes of load, `--scene cold`, and the README's tests on two cores since 826e61d.
+7. **Operators:** a standby region, the automatic lease hold, and fairness for floods of reads. Rate limits count at each replica. [Fairness](containing-a-client.md) missed its case in one run of three, and costs 1.4 to 3% of CPU with authentication.
+8. **Not begun:** the manual's new layout, splitting `Replica`, filing the journal, and the final check.
 
 ## Built for cluster version 4
 
@@ -28,8 +28,9 @@ The third release failed all nine before its swap. The first two fleets also fai
 | Writes | An applier of 2 to 3 µs a write, a parallel flusher, one sync a batch, reused log files, and writes whose fate is known |
 | Swaps | The difference between files, a hold that follows the file's size, and a file that overtakes a slow applier |
 | Watches and reads | Groups of like watchers, paced borrowing, spread broadcasts, and a least share for each class in an overload |
-| Placement | Zones, a preferred leader, `drain`, discovery and balanced watches |
-| etcd | The JSON gateway, Lock and Election, etcd's settings, export, the image, manifests and dashboard |
+| Placement | Zones, a preferred leader, `drain`, discovery, balanced watches and [partial replicas](partial-replicas.md) |
+| Operators | `top`, the log of calls, quotas, rate limits, fairness, the lease hold, [`revert`](revert.md) and [the archive](archive.md) |
+| etcd | [Live migration](live-migration.md), request limits, the JSON gateway, Lock and Election, etcd's settings, export, the image, manifests and dashboard |
 | Checking | The simulator, the three fleets, scenes for each failure, and [a shorter CI](shorter-ci.md) |
 
 ## Losses and wrong answers
@@ -41,6 +42,7 @@ The README's rows of that kind cannot be detected from inside, lie wholly in the
 
 - A bare majority with a rebooted voter waits for one more voter, or for `swapline resume`. A leader's word alone proves no disk, and absent voters are not logged: neither was safe.
 - [One sync a batch](one-sync.md) leaves 250 ms in which disks that lie about a sync can go unnoticed. Honest disks lose nothing: see [the review](review-of-the-log.md).
+- A leader that no majority hears for 0.5 s is replaced, where it was 0.85 s. A busy replica may hold a keep-alive's answer for 25 ms. Packing the log costs about 4% of CPU.
 - A heavy load keeps more garbage in the file, and up to about 1 GB more in memory. Pacing batches by commits costs 6% more CPU.
 - The log is held by the file's size, and is not streamed beside the file. The watch hub is not sharded, since grouping was enough.
 - Below version 4, an upgraded leader refuses a write of over about 130,000 deletions, and puts off an expiry of that size. About 350 lines serve only an inherited long write.
@@ -48,18 +50,19 @@ The README's rows of that kind cannot be detected from inside, lie wholly in the
 
 ## Leads
 
-- Tests with slowed links send whole files, so the difference has fewer fault tests. One of those took 58 s once, against 10 to 15.
-- One small run of `direct --fault dark-zone` had ten watches cancelled by compaction.
-- `swapline torture` passes even if a server's log shows a data race.
-- The census's messages are JSON, not protobuf. `raftnode.Node` and `Replica` are still too large.
-- The image, the manifests and the dashboard have not run in a container, a kubelet or Grafana. The export has met only etcd 3.7.
+- Simulator seed 77101 once had a login refused during a drain's hand-over. Seeds 30, 65 and 7048 each had writes back late once, on a busy machine. None repeated.
+- `proxied --mishap kill-leader` cancels watches unless it has `--history 20s`. So does `proxied --size 0.05 --machines 30000`, probably since the absence outlasts the history.
+- In `bench wide`, `reconnect`, `crowded-swap` and `large-values` may be 8 to 29% slower than in the third release.
+- `torture run --ballast-value 30000` reports its error only at its time limit.
+- With slow commits, fairness slows a busy honest user beside another: p99 164 ms at 80 ms a commit, in a model.
+- The archive, `revert` and the changes to a cold start have had no review. The simulator does not cover migration, fairness or rates. The census's messages are JSON.
+- The image, the manifests and the dashboard have not run in a container, a kubelet or Grafana.
 
 ## Last checks
 
 | Check | Commit | Result |
 |---|---|---|
-| Simulator seeds 30001-32000 | eba755f | No loss or wrong answer. Ten failed, as above |
-| 82 scripts that reproduce bugs | aef1d72 | 77 passed. Two need absent features. Two pass once a reverted voter's counter is cleared, and one once it asks a voter for the members |
-| Reviews by models that wrote none of the code | | [The log](review-of-the-log.md), [the applier](review-of-the-applier.md), [the swap](review-of-the-swap.md), [watches and reads](review-of-watches-and-reads.md), and [leases and writes](review-of-leases-and-writes.md). Their eleven finds are fixed |
-| [Changed tests and gates](review-of-changed-tests.md) | 08ec47e | Loosened gates of the benchmark were restored. The README gained six rows |
-| `go test ./...` on two cores without root | 826e61d | Passed. It has not been repeated since |
+| Simulator seeds 90001-90400 | 6bd1d81e | All passed |
+| 82 scripts that reproduce bugs | aef1d72 | 77 passed. Two needed features that are now built. Two pass once a reverted voter's counter is cleared, and one once it asks a voter for the members |
+| Reviews by models that wrote none of the code | | [Rounds, replies and partial replicas](review-of-rounds-replies-and-partial-replicas.md), [packing and pacing](review-of-packing-and-pacing.md), and [the guard and migration](review-of-the-guard-and-migration.md). They fixed two leaks of rights in a migration, a purged value that survived, and compression under TLS |
+| [Changed tests and gates](review-of-packing-and-pacing.md) | 213e04ae | Accepted as gentler: a crowd reconnects only as fast as the generator has time, and failure scenes excuse watches that it cut off. A later change has the migration's test kill a paused etcd leader, since etcd itself then revokes live leases |

@@ -3,7 +3,7 @@
 Each change's own gain is in its entry: [the applier](the-applier.md), [lookups](lookups.md), [the flusher](parallel-flush.md), [one sync](one-sync.md), [the log's files](reusing-the-log.md),
 [the write path](the-write-path.md), [keep-alives](cheap-keep-alives.md), [watch groups](watch-groups.md), [the return](the-return.md), [reads](where-reads-wait.md), [the difference](sending-the-difference.md) and [huge pages](huge-pages.md).
 Most of those are from a busy machine at a reduced size. This entry has whole builds, with the replicas on 24 cores and the load on 8. No run had a wrong answer.
-[Performance](../docs/performance.md#the-three-fleets) has the alternating runs of eba755f.
+[Performance](../docs/performance.md#the-three-fleets) has the latest alternating runs.
 
 ## How the wall moved
 
@@ -17,7 +17,7 @@ Single runs. Before bbc1ccc, the generator of some builds sent a shed write agai
 | 319ffbb: spread broadcasts, the pacer's fix | Held. 350,000: write p99 1.7 s | | |
 | eba755f: missed events go before the file | Held in one run of three | One of three | Two of three |
 
-## What still gives way
+## What gave way at eba755f
 
 **Kubernetes: writes after the return.** The processors are half idle then, the log's syncs fall from about 600 a second to under 300, and the catch-up takes 9 to 19 s where a good run takes 4.
 It happens at 200,000 machines too: write p99 was 999, 28 and 590 ms. So it is the shared disk or the kernel's cache, and not the rate. The first run on a fresh machine always had it.
@@ -55,3 +55,9 @@ Single runs of 9370245, before [some gates were restored](review-of-changed-test
 | A zone goes dark | Proxied; Kubernetes | 376; 381 ms. The limits hold after 15 s, and both voters swap |
 | Rolling restart with `drain` | Kubernetes | None of 1,690,709 requests failed |
 | Power cut | Proxied | Serving in 1.2 s, but a read waited 1.2 s. The direct fleet, at d424753, had reads of 7 s with the generator 8 s late |
+
+## Afterwards
+
+Both walls above were found, and neither was what I had guessed. The syncs waited [behind bulk writes in the device's one queue](sharing-the-disk.md). The late events came from [groups of watchers that never merged](gathering-late-watchers.md), and not from bc27917.
+Each fleet was then held three times of three in runs made beside those changes, which did not alternate with an older build. The alternating runs of 8898affd, now in the manual, held five of nine.
+One Kubernetes run had a write p99 of 500 ms and a catch-up of 12.8 s with only one processor kept waiting, which looks like the old wall. For eba755f's table, see the manual at eadf1a9.
