@@ -368,10 +368,13 @@ func TestStatusListsReadReplicasAndFailsWithoutWrites(t *testing.T) {
 	y := startTenancy(t)
 	for _, n := range y.Nodes() {
 		y.expect("list both", cluster.Poll(y.ctx, func() error {
-			if printed, err := y.run("root", n, "status --check"); err != nil || len(regexp.MustCompile(`read replica +\d+ +\d+`).FindAllString(printed, -1)) != 2 {
-				return errors.New(printed)
+			printed, err := y.run("root", n, "status --check")
+			for _, kind := range []string{"read", "partial"} {
+				if len(regexp.MustCompile(kind+` replica +\d+ +\d+`).FindAllString(printed, -1)) != 1 {
+					return errors.Join(err, errors.New(printed))
+				}
 			}
-			return nil
+			return err
 		}), nil)
 	}
 	alarms := pb.NewMaintenanceClient(y.root.ActiveConnection())
