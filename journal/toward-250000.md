@@ -61,3 +61,19 @@ Single runs of 9370245, before [some gates were restored](review-of-changed-test
 Both walls above were found, and neither was what I had guessed. The syncs waited [behind bulk writes in the device's one queue](sharing-the-disk.md). The late events came from [groups of watchers that never merged](gathering-late-watchers.md), and not from bc27917.
 Each fleet was then held three times of three in runs made beside those changes, which did not alternate with an older build. The alternating runs of 8898affd, now in the manual, held five of nine.
 One Kubernetes run had a write p99 of 500 ms and a catch-up of 12.8 s with only one processor kept waiting, which looks like the old wall. For eba755f's table, see the manual at eadf1a9.
+
+### Thirteen minutes, and the failures again
+
+Single runs of 6bd1d81e. The quiet machine allows no run of over 15 minutes, so 30 have not been tried.
+
+The Kubernetes fleet ran on default settings but for a quota of 5 GB, and then swapped. None of 231 million answers was wrong. After two minutes, read p99 stayed at 6 to 10 ms, write p99 at 13 to 20 ms, memory at 485 to 588 MB and the log near 590 MB.
+The file crept from 5.4 to 5.6 GB. The swap missed one gate: events were 1.21 s late at p99.
+
+Writes were back 327 and 324 ms after a leader went silent, and 387 ms after a zone went dark, in the Kubernetes and proxied fleets. After a power cut the Kubernetes fleet passed, and reads waited 1.0 s in the proxied and 2.4 s in the direct.
+My filter on the output let error lines crowd out the other five results.
+
+### What the last full check found
+
+- A partial replica's watch across its prefixes gave a true previous value at the compaction's own revision, where the voter gave none, in 13 runs of 60. By reading, that is because its upstream keeps the view from before a compaction, on purpose. The test now accepts exactly that version there; nobody else has checked this change.
+- The load generator ran a second piece of its backlog in one turn if the first was slow.
+- Under the race detector a login takes 3 to 5 s, so a test of quotas with a dozen logins ran out of its minute. Its users now have cheap hashes.

@@ -30,8 +30,12 @@ const password = "correct horse"
 
 // enableAuth makes the users root and machine. The second may use only keys under "mine/".
 func (h harness) enableAuth(client *clientv3.Client) {
+	h.enableAuthWith(client, func(name string) { must(client.UserAdd(h.ctx, name, password)) })
+}
+
+func (h harness) enableAuthWith(client *clientv3.Client, addUser func(name string)) {
 	for _, name := range []string{"root", "machine"} {
-		must(client.UserAdd(h.ctx, name, password))
+		addUser(name)
 		must(client.RoleAdd(h.ctx, name))
 		must(client.UserGrantRole(h.ctx, name, name))
 	}

@@ -19,6 +19,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/internal/admin"
@@ -34,7 +35,11 @@ type tenancy struct {
 
 func startTenancy(t *testing.T) tenancy {
 	h := start(t, cluster.Options{Size: 3, TLS: true, Proxy: true, Flags: shortLog})
-	h.enableAuth(h.client(h.Node(0)))
+	// These tests log in often, and at the usual cost each login takes seconds under the race detector.
+	client, hash := h.client(h.Node(0)), base64.StdEncoding.EncodeToString(must(bcrypt.GenerateFromPassword([]byte(password), bcrypt.MinCost)))
+	h.enableAuthWith(client, func(name string) {
+		must(pb.NewAuthClient(client.ActiveConnection()).UserAdd(h.ctx, &pb.AuthUserAddRequest{Name: name, HashedPassword: hash}))
+	})
 	must(h.AddReadReplica())
 	must(h.AddPartialReplica("mine/"))
 	h.expect("start", h.WaitHealthy(h.ctx), nil)

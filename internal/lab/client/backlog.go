@@ -24,9 +24,10 @@ func (l *Loop) serveRest() {
 	}
 	until, most := time.Now().Add(fullTurn), len(l.unflushed)+turnWrites
 	l.serve(unasked, 0)
-	for now := time.Now(); len(b.work) > 0 && (now.Before(until) && len(l.unflushed) < most || now.Sub(b.moved) > backlogPatience); now = time.Now() {
+	for now := time.Now(); len(b.work) > 0 && (now.Before(until) && len(l.unflushed) < most || now.Sub(b.moved) > backlogPatience); now = b.moved {
 		run := b.work[0]
-		b.work[0], b.work, b.moved = nil, b.work[1:], now
+		b.work[0], b.work = nil, b.work[1:]
 		run()
+		b.moved = time.Now()
 	}
 }

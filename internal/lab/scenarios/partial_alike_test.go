@@ -73,10 +73,15 @@ func (s *stage) expectSameRanges(a, b *node, random *rand.Rand, last int64) {
 	}
 }
 
-// expectSameEvents compares what two nodes' watches give from one revision to another, which must have changed "in/last".
+// precedes reports whether one version of a key is the one just before another.
+func precedes(previous, kv *mvccpb.KeyValue) bool {
+	return string(previous.GetKey()) == string(kv.Key) && previous.CreateRevision == kv.CreateRevision && previous.Version == kv.Version-1
+}
+
+// expectSameEvents compares what two nodes' watches give from the compaction's revision to another, which must have changed "in/last".
 func (s *stage) expectSameEvents(a, b *node, prefix string, from, last int64) {
 	s.t.Helper()
-	replay := func(n *node) *pb.WatchResponse {
+	replay := func(n *node) []*mvccpb.Event {
 		var all []*mvccpb.Event
 		for reply := range s.goClient(n).Watch(s.within(patience), prefix, clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithPrevKV()) {
 			s.must(reply.Err())
@@ -84,10 +89,19 @@ func (s *stage) expectSameEvents(a, b *node, prefix string, from, last int64) {
 				break
 			}
 		}
-		return &pb.WatchResponse{Events: all}
+		return all
 	}
-	if got, want := replay(a), replay(b); !proto.Equal(got, want) {
-		s.t.Fatalf("%q from %d: the %d events of %s differ from the %d of %s", prefix, from, len(got.Events), a.Name, len(want.Events), b.Name)
+	got, want, across := replay(a), replay(b), !strings.HasPrefix(prefix, "in/")
+	if len(got) != len(want) {
+		s.t.Fatalf("%q from %d: %s gave %d events, and %s gave %d", prefix, from, a.Name, len(got), b.Name, len(want))
+	}
+	for i := range got {
+		if kv, previous := got[i].Kv, got[i].PrevKv; across && kv.ModRevision == from && want[i].PrevKv == nil && precedes(previous, kv) {
+			got[i].PrevKv = nil // it is compacted, but an upstream keeps the view from before for a moment
+		}
+		if !proto.Equal(got[i], want[i]) {
+			s.t.Fatalf("%q from %d: %s gave %.150v after %.150v, and %s gave %.150v after %.150v", prefix, from, a.Name, got[i].Kv, got[i].PrevKv, b.Name, want[i].Kv, want[i].PrevKv)
+		}
 	}
 }
 
