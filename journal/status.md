@@ -15,7 +15,7 @@ The third release failed all nine before its swap. 400,000 is held only before t
 4. **Reads over 500 ms:** [after a power cut](after-a-power-cut.md), at five times the load, and in the direct fleet's dark zone. With 40,000 logins, not measured since the fix.
 5. **[A read's cost](cost-of-a-read.md):** 1.0 million pipelined reads a second on a busy machine, of 1.2. Beside the peers, p50 is 1.5 to 1.7 ms (goal 1.2), and a request takes 115 µs (goal 85).
 6. **Not run:** 30 minutes of load ([13 were level](toward-250000.md#thirteen-minutes-and-the-failures-again), but for a file that crept by 4%), several failures at full size, `--scene cold`, and the README's tests on two cores since 826e61d.
-7. **Operators:** a standby region, the automatic lease hold, and fairness for floods of reads. Rate limits count at each replica. [Fairness](containing-a-client.md) missed its case in one run of three, and costs 1.4 to 3% of CPU with authentication.
+7. **Operators:** a standby region (on the branch `wip/standby`, where its forced promotion failed a test once), the automatic lease hold, and fairness for floods of reads. Rate limits count at each replica. [Fairness](containing-a-client.md) missed its case in one run of three, and costs 1.4 to 3% of CPU with authentication.
 8. **Not begun:** the manual's new layout, splitting `Replica`, filing the journal, and the final check.
 
 ## Built for cluster version 4
@@ -50,6 +50,8 @@ The README's rows of that kind cannot be detected from inside, lie wholly in the
 
 ## Leads
 
+- `TestFileIsCleanedAndShrinksWithoutBeingAsked` [failed once](toward-250000.md#what-the-last-full-check-found) under the race detector, for a cause that is not known.
+- No migration test resumes a paused leader of etcd any more. Restore that, and excuse only the leases that etcd then ends early.
 - Simulator seed 77101 once had a login refused during a drain's hand-over. Seeds 30, 65 and 7048 each had writes back late once, on a busy machine. None repeated.
 - `proxied --mishap kill-leader` cancels watches unless it has `--history 20s`. So does `proxied --size 0.05 --machines 30000`, probably since the absence outlasts the history.
 - In `bench wide`, `reconnect`, `crowded-swap` and `large-values` may be 8 to 29% slower than in the third release.

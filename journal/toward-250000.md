@@ -74,6 +74,8 @@ My filter on the output let error lines crowd out the other five results.
 
 ### What the last full check found
 
-- A partial replica's watch across its prefixes gave a true previous value at the compaction's own revision, where the voter gave none, in 13 runs of 60. By reading, that is because its upstream keeps the view from before a compaction, on purpose. The test now accepts exactly that version there; nobody else has checked this change.
+- A partial replica's watch across its prefixes gave a true previous value at the compaction's own revision, where the voter gave none, in 13 runs of 60. By reading, that is because its upstream keeps the view from before a compaction, on purpose. A second model agreed, but found my new check too loose. It now accepts only the voter's own value from before the compaction.
 - The load generator ran a second piece of its backlog in one turn if the first was slow.
 - Under the race detector a login takes 3 to 5 s, so a test of quotas with a dozen logins ran out of its minute. Its users now have cheap hashes.
+- In the next run, `TestFileIsCleanedAndShrinksWithoutBeingAsked` waited 30 s in vain, under the race detector. It usually takes under 6 s. Of about 185 further tries, some with a slowed sweep, two missed shorter limits of 8 and 14 s while still at work.
+  My guess is that the file shrinks once in the middle of the sweep, and what is left is then under the 64 MiB of holes that it takes to shrink again. That is unproven, and the test is unchanged.
