@@ -8,7 +8,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/config"
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 type acceptCommand struct {

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/archive"
-	"github.com/swapline/swapline/internal/storage/backup"
+	"github.com/swapline/swapline/internal/node/archive"
+	"github.com/swapline/swapline/internal/node/backup"
 )
 
 var errOnlyForAFile = errors.New("--skip-hash-check, --allow-missing-writes and --last-state-of are for a file, not an archive")

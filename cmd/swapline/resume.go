@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 type resumeCommand struct {

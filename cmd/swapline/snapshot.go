@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 // snapshotCommand works on the files that `etcdctl snapshot save` writes, whether

@@ -38,8 +38,8 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/token"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/token"
 )
 
 // DefaultTokenTTL is how long a token may be idle.

@@ -8,10 +8,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 type clusterService struct {

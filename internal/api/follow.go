@@ -13,9 +13,9 @@ import (
 
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
-	"github.com/swapline/swapline/internal/watch"
 )
 
 // follow watches on behalf of the call that ctx belongs to, until visit returns false. It also returns

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/activity"
+	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
-	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 type maintenanceService struct {

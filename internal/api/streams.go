@@ -12,7 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
-	"github.com/swapline/swapline/internal/watch"
+	"github.com/swapline/swapline/internal/serve/watch"
 )
 
 // streams knows every long-lived stream.

@@ -15,8 +15,8 @@ import (
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/wait"
-	"github.com/swapline/swapline/internal/watch"
 )
 
 // maxSamples is how many may be taken at once.

@@ -19,9 +19,9 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
-	"github.com/swapline/swapline/internal/watch"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/wait"
 )
 

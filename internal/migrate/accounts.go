@@ -14,9 +14,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 // rightsLimit is how long reading every user and role may take. Each is a commit of etcd's.

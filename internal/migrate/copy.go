@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backup"
 )
 
 // copySnapshot brings the mirror up to a new snapshot, from wherever it has got to, and then through the changes that came meanwhile.

@@ -22,9 +22,9 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/storage/archive"
+	"github.com/swapline/swapline/internal/node/archive"
 )
 
 // wireArchive is for a read replica, which then keeps its log until the archive has it.

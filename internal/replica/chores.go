@@ -10,8 +10,8 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/upkeep"
 	"github.com/swapline/swapline/internal/wait"
 )

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // Duties says what the cluster still needs a replica for.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // wholeWork is the most that one entry may be asked for in a cluster without jobs. It is

@@ -4,7 +4,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/follow"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // newJudge returns the judge of a replica's health, which the source of its entries reviews.

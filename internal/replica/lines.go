@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/wait"
-	"github.com/swapline/swapline/internal/watch"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lease"
+	"github.com/swapline/swapline/internal/serve/lease"
 	"github.com/swapline/swapline/internal/state"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/node/snapshot"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/snapshot"
 )
 
 // callHandler answers one kind of call from another replica.

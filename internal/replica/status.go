@@ -3,10 +3,10 @@ package replica
 import (
 	"slices"
 
+	"github.com/swapline/swapline/internal/node/snapshot"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/snapshot"
 )
 
 // Status is a replica's account of itself. Applied and Revision come from one view.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/swapline/swapline/internal/token"
+	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/trouble"
 )
 

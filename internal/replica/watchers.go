@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/serve/read"
-	"github.com/swapline/swapline/internal/watch"
+	"github.com/swapline/swapline/internal/serve/watch"
 )
 
 // excerptLimit allows a whole excerpt to share a slow link with the file.

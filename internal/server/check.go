@@ -9,8 +9,8 @@ import (
 	"syscall"
 
 	"github.com/swapline/swapline/internal/cluster/proof/counterfile"
-	"github.com/swapline/swapline/internal/storage/backup"
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // Check returns all that would stop a start, or keep clients out, as far as that can be told

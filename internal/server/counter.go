@@ -7,7 +7,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/cluster/proof/counterfile"
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // openCounter finds a member's counter its place. Call done once the replica has stopped.

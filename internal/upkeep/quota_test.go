@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // quotaOf returns a quota of 4 MiB, whose commands are applied at once.

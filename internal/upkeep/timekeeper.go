@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // A Timekeeper keeps a member's [Timeline], and consults the other members'.

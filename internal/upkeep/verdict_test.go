@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 func TestJudge(t *testing.T) {

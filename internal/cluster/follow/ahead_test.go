@@ -13,9 +13,9 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // feedFrom has a server for the disk accept a replica whose last entry is this one, in its leader's term.

@@ -12,8 +12,8 @@ import (
 	"sync"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // occupant is who answers at a voter's address. The zero occupant is silent.

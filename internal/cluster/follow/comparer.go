@@ -11,9 +11,9 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // A comparer passes the newest view to be hashed, and the upstream's newest hash, to Follower.compare.

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // maxRelayed is the largest frame that is kept to be passed on. With maxApplying

@@ -8,10 +8,10 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 func commitPuts(d storetest.Disk, first, last, term uint64) {

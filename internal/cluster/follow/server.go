@@ -19,8 +19,8 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/metric"
-	"github.com/swapline/swapline/internal/storage/snapshot"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/snapshot"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // ServerOptions configures a Server.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/swapline/swapline/internal/storage/snapshot"
+	"github.com/swapline/swapline/internal/node/snapshot"
 	"github.com/swapline/swapline/internal/wait"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/storage/snapshot"
+	"github.com/swapline/swapline/internal/node/snapshot"
 	"github.com/swapline/swapline/internal/wait"
 )
 

@@ -10,10 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // acceptedAt returns the starter of an accepted disk whose entries, all of one epoch, end at last. The tenth puts this value.

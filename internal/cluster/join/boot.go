@@ -1,7 +1,7 @@
 package join
 
 import (
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/trouble"
 )
 

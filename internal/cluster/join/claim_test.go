@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/epoch"
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 func TestAClaimFromTheOtherSideOfARollbackIsNotTakenForMet(t *testing.T) {

@@ -19,8 +19,8 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 const contestAdvice = "To go back to the earlier cluster, stop the empty one, move its data directories away and start its replicas again. " +

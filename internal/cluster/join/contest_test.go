@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // The answer is looked at a minute after it was given, as by a replica that was paused.

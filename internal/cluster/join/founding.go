@@ -7,8 +7,8 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // found starts a cluster if every founder is free to, and this is the one to

@@ -3,8 +3,8 @@ package join
 import (
 	"fmt"
 
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/epoch"
-	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // candidate is a disk with data, which Accept may use.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // An admission takes a read round, a call back to the applicant and a change of members.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // A situation is all that a start is decided by. Its methods read nothing else.

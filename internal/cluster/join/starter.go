@@ -11,9 +11,9 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/trouble"
 	"github.com/swapline/swapline/internal/wait"
 )

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 const standingTimeout = 500 * time.Millisecond

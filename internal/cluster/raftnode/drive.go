@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // drive runs event with raft to itself, and then does what raft asks for. It

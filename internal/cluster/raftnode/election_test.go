@@ -10,7 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 )
 
 // timeOut ticks for longer than any election timeout, and returns the node's role then.

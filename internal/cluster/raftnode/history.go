@@ -15,9 +15,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // A historian opens this node's epochs, and compares its history with the leader's.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/datadir"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // The node has committed entries 2 to 5 in term 2, and member 3 leads in term 3.

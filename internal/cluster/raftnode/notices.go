@@ -6,7 +6,7 @@ import (
 	"cmp"
 
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/storage/store"
+	"github.com/swapline/swapline/internal/node/store"
 )
 
 // Audit is the hash of a member's state at one index.

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/storage/store/storetest"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 )
 
 func TestAFileOvertakesOnlyEntriesThatAreKnownToBeCommitted(t *testing.T) {

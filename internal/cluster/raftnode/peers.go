@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/node/snapshot"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/snapshot"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
 )
 
 // A proposal is entries that this node has appended together, and their results.

@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 func TestAProposalThatWasOverwrittenHereAndWinsElsewhereGetsItsResult(t *testing.T) {

@@ -19,8 +19,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/snapshot"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/snapshot"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 )
 
 // After a partition, a peer's report can arrive before the news that it leads.

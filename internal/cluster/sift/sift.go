@@ -19,9 +19,9 @@ import (
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/store"
 )
 
 // A Sifter serves the partial replicas below one replica with a whole file.

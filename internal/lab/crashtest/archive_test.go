@@ -18,7 +18,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/storage/archive"
+	"github.com/swapline/swapline/internal/node/archive"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/storage/archive"
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/archive"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 const archiveGaps, archiveLag = "swapline_archive_gaps_total", "swapline_archive_lag_seconds"

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // loseLog damages a replica's disk, so that it sets that aside at its next start.

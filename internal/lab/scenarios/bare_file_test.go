@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 // bareFile returns a copy of a disk's storage file, without its log.

@@ -28,7 +28,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
-	"github.com/swapline/swapline/internal/storage/backup"
+	"github.com/swapline/swapline/internal/node/backup"
 )
 
 func (s *stage) anonymousMemory(n *node) uint64 {

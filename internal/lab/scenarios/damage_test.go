@@ -13,8 +13,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/datadir"
 )
 
 func liveDisk(n *node) datadir.Disk { return datadir.Disk(filepath.Join(n.DataDir, "replica")) }

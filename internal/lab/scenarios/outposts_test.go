@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 func (s *stage) awaitIdentity(n *node, holds func(datadir.Identity) bool) {

@@ -5,7 +5,7 @@ package scenarios
 import (
 	"testing"
 
-	"github.com/swapline/swapline/internal/storage/datadir"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // The survivor's last change of members is younger than the empty cluster, as a wrong address would be.

@@ -14,11 +14,11 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/node/archive"
+	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/archive"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/backup"
-	"github.com/swapline/swapline/internal/storage/datadir"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 

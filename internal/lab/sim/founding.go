@@ -7,7 +7,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/lab/torture"
-	"github.com/swapline/swapline/internal/storage/backup"
+	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 

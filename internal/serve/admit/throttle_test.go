@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/store/storetest"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 )
 
 func TestWritesGiveWayOnlyWhileAQueueStands(t *testing.T) {

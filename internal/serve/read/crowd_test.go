@@ -14,8 +14,8 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // mute is an upstream that counts the reads of its rounds, and answers none.

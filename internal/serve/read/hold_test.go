@@ -9,9 +9,9 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // scanPastACompaction stops for a while after its first piece, and has its revision compacted meanwhile.

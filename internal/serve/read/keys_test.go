@@ -16,9 +16,9 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 type testRead struct {

@@ -8,10 +8,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 func TestAPeerGetsAMemberListOnlyAfterTheMarker(t *testing.T) {

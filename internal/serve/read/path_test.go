@@ -9,9 +9,9 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/apply"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 func TestAForwardedReadIsAnsweredHereOnceTheFileOvertakesItsHelper(t *testing.T) {

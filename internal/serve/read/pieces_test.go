@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // allKeys asks for a piece of a filledDisk, in room for one value.

@@ -27,10 +27,10 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/store"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/workers"
 )

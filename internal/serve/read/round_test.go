@@ -3,9 +3,9 @@ package read
 import (
 	"testing"
 
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/store"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // If each round moved the mark, a replica that is always one round behind would never wait again.

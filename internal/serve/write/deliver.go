@@ -12,8 +12,8 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/node/ledger"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/ledger"
 )
 
 // maxCallBytes bounds one call's share of a batch.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/ledger"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/wait"
 )
 

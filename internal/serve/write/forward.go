@@ -10,8 +10,8 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/node/ledger"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/ledger"
 )
 
 // A Payload is the commands of one call.

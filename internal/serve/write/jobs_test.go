@@ -15,9 +15,9 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 // jobTime is well past a write's patience and its time limit.

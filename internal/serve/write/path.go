@@ -23,8 +23,8 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/node/ledger"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/ledger"
 	"github.com/swapline/swapline/internal/wait"
 )
 

@@ -20,10 +20,10 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/node/ledger"
+	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/ledger"
-	"github.com/swapline/swapline/internal/storage/store/storetest"
 )
 
 const poolBytes = 1 << 20

@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	notStranded = math.MaxInt64
+	idName      = "swapline-archive-id"
+)
+
+const (
+	stepMkdir  vfs.Step = "archive.mkdir"
+	stepID     vfs.Step = "archive.id"
+	stepRemove vfs.Step = "archive.remove"
+)
+
+// Options configures an Archiver.
+type Options struct {
+	Dir string
+	// Retention is how far back a restore must be able to go.
+	Retention time.Duration
+	Store     *store.Store
+	// Ready reports whether the replica has caught up once, and its file is sound.
+	Ready func() bool
+	// Committed returns a log index that covers every acknowledged write.
+	Committed func() (uint64, error)
+	// Recall passes take some of the entries that follow a history, from another replica's log, until it returns false.
+	Recall  func(ctx context.Context, after epoch.History, take func([]*raftpb.Entry) bool) error
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// An Archiver keeps an archive up to date with one replica.
+type Archiver struct {
+	Options
+	lock  io.Closer
+	owner uint64
+	// doubted is set if the newest base may have come from a disk that was set aside, or a state in dispute.
+	doubted atomic.Bool
+	// era is that of the files being written.
+	era atomic.Uint64
+
+	// saved is the last index in a closed file.
+	saved atomic.Uint64
+	// recorded is a time, in Unix milliseconds, by which every acknowledged write is in a closed file. Zero is unknown.
+	recorded atomic.Int64
+	// stranded is the same for the changes that are known to have a base, or notStranded if all have one.
+	stranded atomic.Int64
+	// recordedBytes counts the changes since the newest base.
+	recordedBytes atomic.Int64
+	// restarted is raised when the changes have begun at a new place, which may need a base, and restarts counts that.
+	restarted wait.Signal
+	restarts  atomic.Uint64
+	gaps      prometheus.Counter
+}
+
+// Open creates the directory if it is missing, and locks it. The caller must Close the result.
+func Open(o Options) (_ *Archiver, err error) {
+	a := &Archiver{Options: o, restarted: wait.NewSignal()}
+	a.doubted.Store(o.Store.Dir.Doubted().Exists())
+	if err := vfs.Mkdir(stepMkdir, o.Dir); err != nil {
+		return nil, err
+	}
+	if a.lock, err = vfs.Lock(o.Dir); errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("another replica is using %s: give each its own directory", o.Dir)
+	} else if err != nil {
+		return nil, err
+	}
+	if a.owner, err = ownerOf(o.Dir); err != nil {
+		return nil, errors.Join(err, a.Close())
+	}
+	declare := metric.In(o.Metrics)
+	declare.GaugeFunc("swapline_archive_lag_seconds", "Writes acknowledged longer ago than this can be restored from the archive. Infinite until that is first known.", a.Lag)
+	a.gaps = declare.Counter("swapline_archive_gaps_total", "Times that the archive could not go on from its last entry in this cluster.")
+	return a, nil
+}
+
+// ownerOf returns the directory's ID, which it draws on first use.
+func ownerOf(dir string) (uint64, error) {
+	path := filepath.Join(dir, idName)
+	text, err := vfs.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		text = fmt.Appendf(nil, "%016x\n", datadir.NewID())
+		err = vfs.WriteFile(stepID, path, text)
+	}
+	if err != nil {
+		return 0, err
+	}
+	id, err := strconv.ParseUint(strings.TrimSpace(string(text)), 16, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s is damaged: delete it, and later the files that are there now, which will no longer be pruned", path)
+	}
+	return id, nil
+}
+
+// Lag returns the age in seconds from which every acknowledged write can be restored. It is infinite until that is known.
+func (a *Archiver) Lag() float64 {
+	upTo := min(a.recorded.Load(), a.stranded.Load())
+	if upTo == 0 {
+		return math.Inf(1)
+	}
+	return max(time.Since(time.UnixMilli(upTo)).Seconds(), 0)
+}
+
+// strand notes that what is recorded from now on may have no base.
+func (a *Archiver) strand() { a.stranded.CompareAndSwap(notStranded, a.recorded.Load()) }
+
+// Hold returns the index after which the archive still needs the log.
+func (a *Archiver) Hold() uint64 { return a.saved.Load() }
+
+// Run archives until ctx ends.
+func (a *Archiver) Run(ctx context.Context) {
+	var bases sync.WaitGroup
+	bases.Go(func() { (&baseKeeper{Archiver: a}).run(ctx) })
+	(&recorder{Archiver: a}).run(ctx)
+	bases.Wait()
+}
+
+// Close unlocks the directory.
+func (a *Archiver) Close() error { return a.lock.Close() }
+
+// now is as precise as a name.
+func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }

@@ -1,0 +1,248 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/backup"
+)
+
+// checkers is how many files are read at a time.
+const checkers = 4
+
+var errForeign = errors.New("it is of another history than the files before it")
+
+// A Target is the point to restore. The zero Target is the newest.
+type Target struct {
+	revision int64
+	time     time.Time
+	// last has the era and the end of the newest point, once those are known. Its time is that of the last file of changes.
+	last file
+}
+
+// ParseTarget reads a revision, or a time with its zone.
+func ParseTarget(text string) (Target, error) {
+	if revision, err := strconv.ParseInt(text, 10, 64); err == nil && revision > 0 {
+		return Target{revision: revision}, nil
+	}
+	if when, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)); err == nil && !when.IsZero() {
+		return Target{time: when}, nil
+	}
+	return Target{}, fmt.Errorf("%q is neither a revision nor a time with its zone: write 1234, 2027-01-06T15:04:05Z or 2027-01-06T16:04:05+01:00", text)
+}
+
+func (t Target) String() string {
+	switch {
+	case t.revision != 0:
+		return fmt.Sprint("revision ", t.revision)
+	case !t.time.IsZero():
+		return t.time.UTC().Format(time.RFC3339Nano)
+	}
+	return "its newest point"
+}
+
+// compare orders a point before or after the target.
+func (t Target) compare(p Point) int {
+	switch {
+	case t.revision != 0:
+		return cmp.Compare(p.Revision, t.revision)
+	case !t.time.IsZero():
+		return p.Time.Compare(t.time)
+	}
+	return -1
+}
+
+func (t Target) reachedBy(c chain) bool {
+	if t.last.kind != "" {
+		return c[0].sameEra(t.last) && c.end().Index >= t.last.end.Index && !c.end().Time.Before(t.last.end.Time)
+	}
+	return t.compare(c.end()) >= 0
+}
+
+func (c catalog) newest() (t Target) {
+	for _, f := range c {
+		if !f.sameEra(t.last) {
+			t.last = f
+			t.last.end = Point{}
+		}
+		if t.last.end.Index = max(t.last.end.Index, f.end.Index); f.kind == kindChanges {
+			t.last.end.Time = f.end.Time
+		}
+	}
+	return t
+}
+
+// cover returns the chain with the newest base that reaches the target. If
+// none does, it returns the one that comes nearest from before, if there is any.
+func (c catalog) cover(t Target) (nearest chain, reaches bool) {
+	for _, base := range slices.Backward(c) {
+		if base.kind != kindBase || t.compare(base.end) > 0 {
+			continue
+		}
+		links := c.chainFrom(base, t.reachedBy)
+		if t.reachedBy(links) {
+			return links, true
+		}
+		if nearest == nil || !base.predates(nearest[0]) && links.end().Time.After(nearest.end().Time) {
+			nearest = links
+		}
+	}
+	return nearest, false
+}
+
+// A reading is an archive's files, and what has been learnt by reading them.
+type reading struct {
+	dir   string
+	files catalog
+	// faults has an entry for each file that has been read, which is nil if the file is intact.
+	faults map[file]error
+	// ends has the histories before and after each intact file of changes.
+	ends map[file][2]epoch.History
+	head head
+	// headless says why there is no head, if there is none.
+	headless error
+	progress *Progress
+}
+
+func read(dir string, progress *Progress) (r *reading, err error) {
+	r = &reading{dir: dir, faults: map[file]error{}, ends: map[file][2]epoch.History{}, progress: progress}
+	r.head, r.headless = readHead(dir) // first, as an archiver may be at work
+	if r.files, err = list(dir); err == nil && len(r.files) == 0 {
+		err = errors.New("it is a directory, and has no file of an archive")
+	}
+	return r, err
+}
+
+func (r *reading) intact() catalog {
+	return r.files.without(func(f file) bool { return r.faults[f] != nil })
+}
+
+// check reads those of the files that it has not read before, and reports whether all are intact.
+func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error) {
+	faults, ends := make([]error, len(files)), make([][2]epoch.History, len(files))
+	r.progress.begin("checking", len(files))
+	var reads errgroup.Group
+	reads.SetLimit(checkers)
+	for i, f := range files {
+		if fault, known := r.faults[f]; known || ctx.Err() != nil {
+			faults[i] = fault
+			ends[i] = r.ends[f]
+			r.progress.done.Add(1)
+			continue
+		}
+		reads.Go(func() error {
+			defer r.progress.done.Add(1)
+			if f.kind == kindBase {
+				faults[i] = backup.CheckDigest(ctx, filepath.Join(r.dir, f.name()))
+			} else if content, err := readChanges(r.dir, f); err != nil {
+				faults[i] = err
+			} else {
+				ends[i] = [2]epoch.History{content.start, content.historyAt(f.end.Index)}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait()
+	var before file
+	for i, f := range files {
+		if r.ends[f] = ends[i]; faults[i] == nil && f.kind == kindChanges {
+			if f.sameEra(before) && epoch.Compare(r.ends[before][1], ends[i][0]) == epoch.Forked {
+				faults[i] = errForeign
+			} else {
+				before = f
+			}
+		}
+		r.faults[f] = faults[i]
+	}
+	return errors.Join(faults...) == nil, context.Cause(ctx)
+}
+
+func (r *reading) damage() (reports []string) {
+	for _, f := range r.files {
+		if fault := r.faults[f]; fault != nil {
+			reports = append(reports, fmt.Sprintf("%s: %v", f.name(), fault))
+		}
+	}
+	return reports
+}
+
+// newest counts the file that the head names, whether or not it is there.
+func (r *reading) newest() Target {
+	files := r.files
+	if r.headless == nil {
+		files = append(slices.Clone(files), r.head.newest)
+		files.sort()
+	}
+	return files.newest()
+}
+
+// requireClear refuses a target that could mean another point than the chain's.
+func (r *reading) requireClear(t Target, links chain) error {
+	if t == (Target{}) && !r.head.current() {
+		return offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
+	}
+	// Two replicas that archive one cluster have the same revisions.
+	others := r.files.without(func(f file) bool {
+		return f.sameEra(links[0]) || f.owner != links[0].owner && f.cluster == links[0].cluster
+	})
+	if other, reaches := others.cover(t); reaches && t.revision != 0 {
+		return fmt.Errorf("eras %d and %d each have a %v: give a time, or a directory with only one era's files, such as *-e%[2]d.*", other[0].era, links[0].era, t)
+	}
+	return nil
+}
+
+func offer(problem string, nearest chain) error {
+	return fmt.Errorf("%s. The last point that can be restored is %v: pass --until %d", problem, nearest.end(), nearest.end().Revision)
+}
+
+// plan returns intact files that reach the target. Its error names the last point that can be restored.
+func (r *reading) plan(ctx context.Context, t Target) (chain, error) {
+	if t == (Target{}) {
+		t = r.newest()
+	}
+	for {
+		links, reaches := r.intact().cover(t)
+		switch intact, err := r.check(ctx, links); {
+		case err != nil:
+			return nil, err
+		case intact && reaches && t.last.kind != "" && r.headless != nil:
+			return nil, offer(r.headless.Error(), links)
+		case intact && reaches:
+			return links, nil
+		case intact:
+			return nil, r.refusal(t, links)
+		}
+	}
+}
+
+func (r *reading) refusal(t Target, nearest chain) error {
+	const mostNamed = 3
+	why := "it has a gap, or lacks a file"
+	if damage := r.damage(); len(damage) > 0 {
+		why = strings.Join(damage[:min(len(damage), mostNamed)], "; ")
+	} else if t.last.kind != "" && t != r.files.newest() {
+		why = "it lacks its newest files, up to " + r.head.newest.name()
+	} else if t.last.kind == "" && t.compare(r.files[len(r.files)-1].end) < 0 {
+		why = "it ends before that"
+	} else if t.compare(r.files[0].end) > 0 {
+		why = "it begins after that"
+	}
+	problem := fmt.Sprintf("the archive does not reach %v (%s)", t, why)
+	if nearest != nil {
+		return offer(problem, nearest)
+	}
+	if spans := r.intact().spans(); len(spans) > 0 {
+		return fmt.Errorf("%s. The first point that can be restored is %v", problem, spans[0].From)
+	}
+	return fmt.Errorf("%s. It has no intact base, so no point can be restored", problem)
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// Doubt is evidence that a disk may have lost something that it once held.
+type Doubt struct {
+	Reason string
+	// Keep spares the disk's files until an operator deletes them.
+	Keep bool
+	// Successor, if set, is the identity that the next disk starts with.
+	Successor *datadir.Identity
+	// Rivals are the peer URLs of the side of a fork that the disk gives way to.
+	Rivals []string
+
+	forked bool
+	victor epoch.History
+}
+
+// Forked returns the doubt of a disk whose cluster goes on with another history, which the next disk then joins if it is given.
+func Forked(reason string, victor epoch.History) *Doubt {
+	last := victor.At(victor.Committed)
+	return &Doubt{Reason: reason, Keep: true, forked: true, victor: epoch.Entry(victor.Committed, last.Term, last.ID)}
+}
+
+// Is matches [epoch.ErrForked] for a doubt that Forked has made.
+func (d *Doubt) Is(target error) bool { return d.forked && target == epoch.ErrForked }
+
+func (d *Doubt) Error() string { return d.Reason }
+
+// Doubted reports whether err calls for setting the disk aside.
+func Doubted(err error) bool {
+	_, doubt := errors.AsType[*Doubt](err)
+	return doubt || errors.Is(err, vfs.ErrDamaged) || errors.Is(err, raftlog.ErrCopied)
+}
+
+// SetAside disowns the live disk, which must be closed, because of cause.
+func SetAside(dir *datadir.Dir, cause error) error {
+	doubt, ok := errors.AsType[*Doubt](cause)
+	if ok && doubt.Keep {
+		if err := markKept(dir.Live(), doubt); err != nil {
+			return err
+		}
+	}
+	if ok && doubt.Successor != nil {
+		return dir.Replace(*doubt.Successor)
+	}
+	return dir.SetAside()
+}
+
+func markKept(disk datadir.Disk, doubt *Doubt) error {
+	id, err := disk.Identity()
+	if err != nil {
+		return err
+	}
+	id.Keep, id.Victor, id.Rivals = true, doubt.victor, doubt.Rivals
+	return disk.SaveIdentity(id)
+}

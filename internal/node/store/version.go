@@ -1,0 +1,52 @@
+package store
+
+import (
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// Version returns the highest version that the cluster is known to have reached.
+// It is cheap, and says which commands may be proposed. It can be a moment ahead
+// of the views, whose own version [state.ClusterVersion] gives.
+func (s *Store) Version() compat.Version { return s.Identity().Version.OrFirst() }
+
+// NoteVersion closes the disk to builds older than v. It comes before the
+// storage file holds anything of that version.
+func (s *Store) NoteVersion(v compat.Version) error {
+	defer s.upgradeLog()
+	if v <= s.Version() {
+		return nil
+	}
+	err := s.UpdateIdentity(func(id *datadir.Identity) { id.Version = v })
+	if err == nil {
+		s.logger.Info("noted the cluster's version: older builds cannot take part", "version", v)
+	}
+	return err
+}
+
+func (s *Store) upgradeLog() {
+	if s.Version() >= compat.Fourth {
+		s.Log.Upgrade()
+	}
+}
+
+// versionRaised is shown the batch that does that, with which the file's digest may begin.
+func (s *Store) versionRaised(batch backend.Reader) error {
+	digest, err := state.Digest(batch)
+	if err != nil {
+		return err
+	}
+	s.history.anchor(digest)
+	return s.noteVersionOf(batch)
+}
+
+// noteVersionOf is NoteVersion for a file that was opened or received.
+func (s *Store) noteVersionOf(file backend.Reader) error {
+	v, err := state.ClusterVersion(file)
+	if err != nil {
+		return err
+	}
+	return s.NoteVersion(v)
+}
