@@ -1,6 +1,6 @@
 # Continuous backup: log entries in closed files, with no index
 
-Hourly backups at 6,000 writes a second can lose 21 million writes. [docs/archive.md](../docs/archive.md) has the result.
+Hourly backups at 6,000 writes a second can lose 21 million writes. [docs/operate/archive.md](../docs/operate/archive.md) has the result.
 The sections up to "Measured" describe the first version, in b32ac4e.
 
 ## Choices

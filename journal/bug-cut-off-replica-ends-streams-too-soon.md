@@ -10,7 +10,7 @@
   with or without passwords. In nine such cases none lost a lease, with the second release, with the early end, or now. With two endpoints the early end is what saves a lease of 3 s.
 - Any other client's program gets the error. With a stream for each keep-alive, it got one for a cut that a second's wait would have hidden. That is a loss.
 
-**Fix.** A keep-alive of any client but Go's is tried again until it is a second old, whatever the failure. Go's client is still moved after 0.7 s, and `docs/api.md` says why.
+**Fix.** A keep-alive of any client but Go's is tried again until it is a second old, whatever the failure. Go's client is still moved after 0.7 s, and `docs/reference/api.md` says why.
 
 **Cost.** Those other clients leave a cut-off replica up to a second later, which is still sooner than in the releases.
 

@@ -17,7 +17,7 @@
 ## The differential test
 
 Each seed sends 3,000 requests through a follower, with auth off and again with it on. The first runs
-found only the first two rows above and the differences listed in `docs/api.md`. Seeds 1-6 and 100-111 then agreed, but for two:
+found only the first two rows above and the differences listed in `docs/reference/api.md`. Seeds 1-6 and 100-111 then agreed, but for two:
 
 - Seed 111 with auth: the test kept watches open across disabling and enabling auth. Swapline ends them and etcd does not, as
   intended. The test now finishes its watches first, as it did for every other change of auth.

@@ -5,7 +5,7 @@ This was the manual's page on performance at 16c61bb, with the bbolt engine. [Pe
 Swapline carries the full Tidewater load through a swap with every gate passed: on one machine with a 1.6 GB file and with
 8 GB, and on five separate machines with about 2 GB. etcd 3.7.4 fails the gates at a quarter of those rates. **With 8 GB and five
 replicas on one disk, writes stall for up to 1.5 s during a swap,** and sometimes without one.
-[Benchmarking](../docs/benchmarking.md) defines the load, the gates and late-read seconds.
+[Benchmarking](../docs/internals/benchmarking.md) defines the load, the gates and late-read seconds.
 
 ## Hardware and commands
 
@@ -168,7 +168,7 @@ without TLS: [the journal](pins-and-cold-files.md#cold-files) has cold restarts.
 ## Five separate machines
 
 Five 8-core virtual machines, with the load on 16 others of four cores: see
-[benchmarking](../docs/benchmarking.md#a-running-cluster-and-several-machines) for the commands. They are joined by user-space tunnels,
+[benchmarking](../docs/internals/benchmarking.md#a-running-cluster-and-several-machines) for the commands. They are joined by user-space tunnels,
 one thread on each machine, over which a serializable read alone takes 6 ms. Processors differ by up to a factor of two, and
 one voter often lost about a core to its host. A follower was paused for 10 s. The file had 680,000 keys and reached 1.7-2.2 GB.
 
@@ -338,7 +338,7 @@ The costs here and in the next section were measured on the first release. Today
   **At those rates, give a read replica two cores or more.** The run on 200 machines has not been repeated with two.
 - **Voters:** make them alike. Any can become the leader, and a leader with one core slows the whole tree.
 - **Network:** each write of the Tidewater load is about 540 bytes in a feed, compressed, so 3.3 MB/s in, and up to 26 MB/s out of a read
-  replica and 53 MB/s out of a follower. Under TLS a feed is [not compressed](../docs/security.md): 9 MB/s in and up to 72 MB/s out.
+  replica and 53 MB/s out of a follower. Under TLS a feed is [not compressed](../docs/operate/security.md): 9 MB/s in and up to 72 MB/s out.
   Lower `--fan-out` on voters whose links cannot spare that.
   A file is sent as fast as the link allows, so on a slow link with a long queue it delays the donor's clients too.
 - **Count:** a few large read replicas give lower latency than many small ones, and apply each write fewer times.

@@ -11,7 +11,7 @@ Each was found by reading, and has a test that failed first.
 |---|---|---|
 | **Filler no longer pushed a purged value out of the log.** Retention counts bytes before packing, but a file is given up only when it is full | 4 MB of zeros took 1,960 bytes. A value was still on disk after 600 MiB of them, with the log trimmed to one entry | The log shrinks at most four times: now and then a frame goes as it is. The value was gone after 10 MiB. Text, which halves, is packed as before |
 | **Four clients that had stopped reading held up every replay** while a replica borrowed events. Each new event put the pacer's deadline off | `TestClientsThatStopReadingHoldUpNoReplayWhileAPeerLendsNewEvents`. A first form of it passed, since its writer waited for each event | The deadline stands until the wait ends |
-| **Lent events were compressed under TLS**, against [the manual](../docs/security.md) | `TestLentEventsAreNotCompressedUnderTLS` | They are not. So a cluster with TLS does not get [that gain](gathering-late-watchers.md) |
+| **Lent events were compressed under TLS**, against [the manual](../docs/operate/security.md) | `TestLentEventsAreNotCompressedUnderTLS` | They are not. So a cluster with TLS does not get [that gain](gathering-late-watchers.md) |
 
 Ending a file by the weight of its frames was considered for the first, and not built. It would leave the rest of a reused file unwritten, with its old values.
 

@@ -1,7 +1,7 @@
 # Riding out failures
 
 **Problem.** Known fates, zones, priorities, draining and balance had each been tested alone, at a light load. Nothing played them under a fleet, or held them to the promised times.
-[Benchmarking](../docs/benchmarking.md#failures) and [the simulator](../docs/simulator.md#failures) now do.
+[Benchmarking](../docs/internals/benchmarking.md#failures) and [the simulator](../docs/internals/simulator.md#failures) now do.
 
 ## How the failures are played
 

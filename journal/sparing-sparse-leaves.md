@@ -13,7 +13,7 @@ Those rewrites bought no room. bbolt frees a page only when a leaf falls under h
 From 500 revisions a second, the sweep clears a leaf only if that frees a page, and then clears the sibling too
 (`backend/thin.go`). A record is garbage if it is below the floor and is not its key's live version there, which takes about
 one index lookup, so the file needs no list of what was spared. A second pass, the lap, removes the rest
-(`state/sweep.go`). [docs/file-format.md](../docs/file-format.md#compaction) has its speeds.
+(`state/sweep.go`). [docs/reference/file-format.md](../docs/reference/file-format.md#compaction) has its speeds.
 
 Three rules keep it right, and each has a test that fails without it:
 

@@ -52,7 +52,7 @@ the server holds for it still counts. Only the client's garbage has gone.
 ## Narrower on purpose
 
 The differential test allows two differences (`35c5b96`), and draws no backward range for a restricted user (`3b7893f`)
-and one end for each permission's key. In each case etcd's answer is an accident, and [the API page](../docs/api.md)
+and one end for each permission's key. In each case etcd's answer is an accident, and [the API page](../docs/reference/api.md)
 lists it.
 
 The torture runs under `go test` have always dropped one verdict, *a replica does not freeze*, because other tests can

@@ -30,7 +30,7 @@ type migrateCommand struct {
 
 func (c *migrateCommand) Help() string {
 	return `Start a new cluster with --migrate-from. It copies etcd and follows it, and passes its clients' writes on to it.
-Move the clients over, and then cut. docs/moving-from-etcd.md has the steps.`
+Move the clients over, and then cut. docs/operate/moving-from-etcd.md has the steps.`
 }
 
 // migrateTarget has the flags that all the subcommands share.

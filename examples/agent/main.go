@@ -39,7 +39,7 @@ const retryPause = time.Second
 // callTimeout ends a call that was sent to a replica that has gone silent.
 const callTimeout = 5 * time.Second
 
-// settings are those that docs/clients.md explains.
+// settings are those that docs/operate/clients.md explains.
 func settings(endpoints []string) clientv3.Config {
 	return clientv3.Config{
 		Endpoints:            endpoints,

@@ -22,6 +22,6 @@ func (s Server) warnIfUnprotected(ctx context.Context, r *replica.Replica) {
 	defer view.Release()
 	if enabled, err := auth.Enabled(view); err == nil && !enabled {
 		s.Logger.Warn("listening beyond loopback with neither TLS nor authentication, so anyone who can connect can read and change every key: "+
-			"set both up as docs/security.md describes, or listen on loopback", "urls", open.String())
+			"set both up as docs/operate/security.md describes, or listen on loopback", "urls", open.String())
 	}
 }

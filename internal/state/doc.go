@@ -20,5 +20,5 @@
 //  5. Replies and events share bytes with the backend, and must not be changed.
 //
 // A refusal is a gRPC status. Any other error means that the file is damaged
-// or of an unknown version. docs/file-format.md describes what is stored.
+// or of an unknown version. docs/reference/file-format.md describes what is stored.
 package state

@@ -1,6 +1,6 @@
 package state
 
-// This file stores a job's progress. docs/file-format.md describes the entries.
+// This file stores a job's progress. docs/reference/file-format.md describes the entries.
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"

@@ -9,7 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// These are the steps by which docs/security.md erases a value. The secrets lie
+// These are the steps by which docs/operate/security.md erases a value. The secrets lie
 // thinly among live data, where the cleaner would not go by itself.
 func TestCompactedValuesLeaveBackupsAndThenTheFile(t *testing.T) {
 	t.Run("at once", func(t *testing.T) { eraseSecrets(t, func(*node) {}) })

@@ -141,7 +141,7 @@ func TestExportGoesToEtcdAndBackAndToAnEarlierRelease(t *testing.T) {
 	same("the third release", want, restore([]string{released, "serve"}, released, exported, "--keep-revision"), floor)
 }
 
-// These are the steps of docs/moving-from-etcd.md, there by a snapshot and back. The API server is not restarted.
+// These are the steps of docs/operate/moving-from-etcd.md, there by a snapshot and back. The API server is not restarted.
 func TestKubernetesMovesFromEtcdAndGoesBackByExport(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)

@@ -145,7 +145,7 @@ func (l *kubeLoad) goOn() {
 	}
 }
 
-// These are the steps of docs/moving-from-etcd.md, there and back.
+// These are the steps of docs/operate/moving-from-etcd.md, there and back.
 func TestKubernetesUnderLoadMigratesAndGoesBackWithoutARelist(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)

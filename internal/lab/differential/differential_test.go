@@ -209,7 +209,7 @@ func (r *run) check(what string, request proto.Message, want, got outcome) {
 	}
 }
 
-// intended recognises the differences that docs/api.md lists.
+// intended recognises the differences that docs/reference/api.md lists.
 func intended(request proto.Message, etcd, swapline outcome) bool {
 	switch request := request.(type) {
 	case *pb.PutRequest: // the size is checked before the token

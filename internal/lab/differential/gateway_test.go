@@ -103,7 +103,7 @@ wait
 
 var (
 	inBase64 = regexp.MustCompile(`<[^>]*>`)
-	// These name a server, or are the header of a won campaign, which docs/gateway.md lists.
+	// These name a server, or are the header of a won campaign, which docs/reference/gateway.md lists.
 	particular = regexp.MustCompile(`"(cluster_id|member_id|raft_term)":"\d+",?|"header":\{[^}]*\},"leader"`)
 	// etcd's Lock and Election services lose the codes of the errors that they pass on.
 	lostCode = regexp.MustCompile(`(?m)^(/v3/(?:lock|election)/.*\n).*\n\{"code":\d+,("message":"etcdserver: )`)
@@ -157,7 +157,7 @@ func askGateway(ctx context.Context, url, line string) string {
 			return record + "\n" + err.Error()
 		}
 		if result, ok := reply["result"].(map[string]any); ok && path == "/v3/watch" {
-			delete(result, "header") // which docs/api.md lists too
+			delete(result, "header") // which docs/reference/api.md lists too
 		}
 		text, _ := json.Marshal(reply) // with sorted keys, and no spaces
 		// The protobuf library varies the space in its errors from build to build.

@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues.
+// Package knownbug marks the tests of docs/known-issues.md.
 //
 // Such a test asserts the right behaviour, and passes what it found to this
 // package as an error. A failure of its set-up fails it as any other test's does.
@@ -11,7 +11,7 @@ import "testing"
 func Fails(t testing.TB, fault error) {
 	t.Helper()
 	if fault == nil {
-		t.Error("the known bug did not show: if it is fixed, require that here and delete it from the README's known issues")
+		t.Error("the known bug did not show: if it is fixed, require that here and delete it from docs/known-issues.md")
 		return
 	}
 	t.Logf("known bug: %v", fault)

@@ -52,12 +52,8 @@ func allTests(t *testing.T) map[string]bool {
 
 func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 	t.Parallel()
-	pages, err := fs.Glob(project, "docs/*.md")
-	if len(pages) == 0 {
-		t.Fatal("found no manual: ", err)
-	}
 	tests := allTests(t)
-	for _, page := range append(pages, "README.md") {
+	for _, page := range append(pagesUnder(t, "docs"), "README.md") {
 		for _, name := range testName.FindAllString(read(t, page), -1) {
 			if _, exists := tests[name]; !exists {
 				t.Errorf("%s names %s, which does not exist", page, name)
@@ -68,14 +64,12 @@ func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	t.Parallel()
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	rows := testName.FindAllString(issues, -1)
+	rows := testName.FindAllString(read(t, "docs/known-issues.md"), -1)
 	for name, marked := range allTests(t) {
 		if listed := slices.Contains(rows, name); marked && !listed {
-			t.Errorf("%s is expected to fail, and has no row in the README's known issues", name)
+			t.Errorf("%s is expected to fail, and is not in docs/known-issues.md", name)
 		} else if listed && !marked {
-			t.Errorf("%s has a row in the README's known issues, and is not expected to fail", name)
+			t.Errorf("%s is in docs/known-issues.md, and is not expected to fail", name)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// These are the steps of docs/moving-from-etcd.md.
+// These are the steps of docs/operate/moving-from-etcd.md.
 func TestFreezingEtcdAndConfirmingItsLastState(t *testing.T) {
 	binary, dir := clustertest.Binary(t), t.TempDir()
 	etcd := clustertest.Start(t, cluster.Options{Size: 1, Command: []string{"etcd"}, Flags: []string{"--max-request-bytes=3000000"}}).Node(0)

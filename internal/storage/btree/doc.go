@@ -27,5 +27,5 @@
 //  5. The file is read by system calls and never mapped. A slow disk holds up
 //     only the goroutine that asked.
 //
-// Damage is reported as [vfs.ErrDamaged]. docs/file-format.md describes the bytes.
+// Damage is reported as [vfs.ErrDamaged]. docs/reference/file-format.md describes the bytes.
 package btree
