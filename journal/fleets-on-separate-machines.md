@@ -67,3 +67,13 @@ So eight fresh machines ran 6bd1d81e. [Scaling](../docs/scaling.md#five-voters) 
   I did not run both builds on the same machines, so the day's changes to watches are not cleared. The recorder's promises held meanwhile, which points to the tunnels.
 
 Next time: more machines for the load, both builds in turn, and a plain TCP stream first, to know the tunnel's own limit.
+
+## A third time: the tunnels or the server?
+
+The questions, written before any machine was borrowed. Loopback has no limit of bytes or packets, so one machine cannot answer them.
+
+1. What does one plain TCP stream carry between two of these machines? If that is near 116 MB/s, the returning replica's late events are the link's doing.
+2. Did the proxied fleet collapse because of the tunnels or of a change after 94b0fb1? Both builds run in turn on the same machines.
+3. What is the largest fleet that these machines do hold, and does the third release hold it?
+
+That takes the five voters, and ten 4-core machines for the load, so that each tunnel carries under a third of the packets that overwhelmed three.
