@@ -34,6 +34,7 @@ type commandLine struct {
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
 	Revert   revertCommand   `cmd:"" help:"Put keys back as they were, and keep later writes."`
 	Migrate  migrateCommand  `cmd:"" help:"Watch a new cluster follow a running etcd, and have it take over."`
+	Region   regionCommand   `cmd:"" help:"Register a standby region, and move the voters there."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
 	Resume   resumeCommand   `cmd:"" help:"Let a bare majority go on, when it waits for another voter after a reboot."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`

@@ -3,13 +3,18 @@ package api
 import (
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/token"
 )
 
 // adminService serves the calls that etcd lacks.
-type adminService struct{ *server }
+type adminService struct {
+	*server
+	gate *token.Gate
+}
 
 func (s adminService) register(registrar *rpc.Server) {
 	registrar.RegisterService(admin.Service(
+		admin.Region.Handle(s.region),
 		admin.RevisionAt.Handle(s.revisionAt),
 		admin.Top.Handle(newSampler(s.server, registrar).top),
 		admin.ListEndpoints.Handle(s.listEndpoints),

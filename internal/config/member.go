@@ -19,6 +19,8 @@ import (
 
 var zoneName = regexp.MustCompile(`^[\w./-]{0,63}$`)
 
+const zoneNameAdvice = "give at most 63 letters, digits, dots, dashes, underscores and slashes"
+
 // Member says who this replica is and where it can be reached.
 type Member struct {
 	Name                        string        `default:"default" help:"This replica's name."`
@@ -46,6 +48,7 @@ type Membership struct {
 	InitialClusterToken string   `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
 	Follow              URLs     `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
 	FollowPrefix        []string `placeholder:"PREFIX" help:"Have this read replica hold only the keys under these prefixes, and pass other requests up."`
+	Region              string   `placeholder:"NAME" help:"Its region. It is then a voter or a read replica, as 'swapline region' decides, and --follow names the other region's replicas."`
 	FanOut              uint8    `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
 	LeaderPriority      uint16   `placeholder:"N" help:"The fit voter with the highest priority leads (default: 0)."`
 	HeartbeatInterval   uint32   `default:"100" help:"Milliseconds between a leader's heartbeats."`
@@ -62,7 +65,7 @@ func (m *Member) complete() error {
 		return fmt.Errorf("--name %q cannot be used: give a name without '=', ',' or '/'", m.Name)
 	}
 	if !zoneName.MatchString(m.Zone) {
-		return fmt.Errorf("--zone %q cannot be used: give at most 63 letters, digits, dots, dashes, underscores and slashes", m.Zone)
+		return fmt.Errorf("--zone %q cannot be used: %s", m.Zone, zoneNameAdvice)
 	}
 	if m.DataDir == "" {
 		m.DataDir = m.Name + ".swapline"
@@ -111,13 +114,13 @@ func (c *Membership) complete(m *Member) error {
 			return err
 		}
 	}
-	if len(c.Follow) > 0 && c.InitialCluster != "" {
+	if c.NeverVotes() && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
 	}
-	if len(c.Follow) > 0 && c.LeaderPriority != 0 {
+	if c.NeverVotes() && c.LeaderPriority != 0 {
 		return errors.New("--follow and --leader-priority are both set: a read replica never leads")
 	}
-	if err := c.checkPrefixes(); err != nil {
+	if err := cmp.Or(c.checkPrefixes(), c.checkRegion()); err != nil {
 		return err
 	}
 	voters, err := parseVoters(c.InitialCluster)
@@ -139,7 +142,7 @@ func (c *Membership) complete(m *Member) error {
 	}
 	if listed {
 		m.InitialAdvertisePeerURLs = own
-	} else if len(c.Follow) == 0 {
+	} else if !c.NeverVotes() {
 		voters[m.Name] = m.InitialAdvertisePeerURLs
 	}
 	mistakes := []error{
@@ -178,6 +181,22 @@ func parseVoters(entries string) (map[string]URLs, error) {
 // AfterApply is kong's hook. It sees the flags that were given, on the command line or elsewhere.
 func (c *Membership) AfterApply(command *kong.Context) error {
 	c.ElectionTimeoutGiven = slices.ContainsFunc(command.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "election-timeout" })
+	return nil
+}
+
+// NeverVotes reports whether the replica is a read replica for good.
+func (c *Membership) NeverVotes() bool { return len(c.Follow) > 0 && c.Region == "" }
+
+func (c *Membership) checkRegion() error {
+	switch {
+	case c.Region == "":
+	case !zoneName.MatchString(c.Region):
+		return fmt.Errorf("--region %q cannot be used: %s", c.Region, zoneNameAdvice)
+	case len(c.FollowPrefix) > 0:
+		return errors.New("--region and --follow-prefix are both set: a partial replica can never be promoted")
+	case c.StoreID == 0:
+		return errors.New("--region needs --store-id, so that no region founds a store of its own: `swapline status` shows the ID")
+	}
 	return nil
 }
 

@@ -89,7 +89,7 @@ func (s *Settings) Validate() error {
 	if err := s.Member.complete(); err != nil {
 		return err
 	}
-	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(len(s.Follow) > 0), s.checkLimits(), s.checkSource(),
+	return errors.Join(s.Membership.complete(&s.Member), s.Storage.complete(), s.checkHold(s.NeverVotes()), s.checkLimits(), s.checkSource(),
 		s.checkArchive(s.DataDir, s.Membership), s.checkTLS(&s.Member))
 }
 

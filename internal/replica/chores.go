@@ -51,7 +51,7 @@ func (r *Replica) wireUpkeep() {
 		r.publish, r.upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
 		self.NameStore, r.Times.Tend,
 	}
-	if len(c.Follow) > 0 && !r.Partial() { // the list is of disks that a store could be restored from
+	if c.readReplica && !r.Partial() { // the list is of disks that a store could be restored from
 		commit := func(ctx context.Context, command state.Command) state.Result { return r.writes.Commit(ctx, command) }
 		r.chores = append(r.chores, upkeep.Enrolment{Replica: self, Name: c.Name, URL: c.PeerURLs[0], Commit: commit}.Tend)
 	}

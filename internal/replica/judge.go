@@ -10,7 +10,7 @@ import (
 // newJudge returns the judge of a replica's health, which the source of its entries reviews.
 func newJudge(c Config, disk *store.Store, routes *route.Table) *health.Judge {
 	interval := c.HeartbeatInterval
-	if len(c.Follow) > 0 {
+	if c.readReplica {
 		interval = follow.ReviewInterval
 	}
 	return health.New(health.Options{

@@ -28,7 +28,7 @@ func (r *Replica) Migration() *Migration { return &r.migration }
 func (m *Migration) wire(r *Replica) (err error) {
 	m.replica = r
 	m.local, err = migrate.New(migrate.Options{
-		Source: r.config.MigrateFrom, Voter: len(r.config.Follow) == 0, Store: r.store, Routes: r.routes,
+		Source: r.config.MigrateFrom, Voter: !r.config.readReplica, Store: r.store, Routes: r.routes,
 		Propose: r.writes.Propose, MayEnableAuth: r.mayEnableAuth, Logger: r.config.Logger, Metrics: r.config.Metrics,
 		ReadIndex: func(ctx context.Context) (uint64, error) { return upstream{r}.ownIndex(ctx, 1, batch.Prompt) },
 	})

@@ -47,7 +47,7 @@ func (r *Replica) wireRoutes() {
 		Distrust: r.distrust, ElectionTimeout: c.ElectionTimeout,
 	}
 	relays := r.health.Relays
-	if len(c.Follow) > 0 {
+	if c.readReplica {
 		r.standby = &standby{store: r.store, routes: r.routes, network: r.network}
 		relays, monitor.MoveTime = r.standby.relays, func() time.Duration { return r.follower.MoveTime() }
 	} else {

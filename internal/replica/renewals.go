@@ -36,7 +36,7 @@ func (r renewals) wireRenewer() {
 		Commit: r.carry, Verdict: r.Verdict, CommitTime: r.commitTime, Spacing: r.spacing(renewalLingers),
 		Logger: r.config.Logger, Metrics: r.config.Metrics,
 	}
-	if len(r.config.Follow) == 0 {
+	if !r.config.readReplica {
 		options.LastCommit = func() time.Duration { return r.lanes.renewals.Progress().Usual }
 	}
 	r.renewer = lease.NewRenewer(options)

@@ -73,12 +73,8 @@ func (r *Replica) maySteerUpgrade(ctx context.Context, c state.Credential) error
 // steerUpgrade commits the commands in order, and returns the version that they leave.
 func (r *Replica) steerUpgrade(ctx context.Context, commands ...state.Command) (compat.Version, error) {
 	for _, command := range commands {
-		result := r.writes.Commit(ctx, command)
-		if result.Err != nil {
-			return 0, result.Err
-		}
-		if err := r.store.Applier.Await(ctx, result.Index); err != nil {
-			return 0, AsStatus(err)
+		if err := r.commitAndApply(ctx, command); err != nil {
+			return 0, err
 		}
 	}
 	return r.store.Version(), nil

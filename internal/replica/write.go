@@ -73,6 +73,14 @@ func (r *Replica) spacing(l lingers) batch.Spacing {
 // Writes takes commands to the log.
 func (r *Replica) Writes() *write.Path { return r.writes }
 
+func (r *Replica) commitAndApply(ctx context.Context, command state.Command) error {
+	result := r.writes.Commit(ctx, command)
+	if result.Err != nil {
+		return result.Err
+	}
+	return AsStatus(r.store.Applier.Await(ctx, result.Index))
+}
+
 // Write commits any request that state.Apply knows, and returns its reply.
 func (r *Replica) Write(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
 	if reply, taken, err := r.migration.Forward(ctx, c, req); taken {

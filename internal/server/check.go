@@ -19,7 +19,7 @@ import (
 // If snapshot names a file, the replica is to be restored from it, here and by this user.
 // Otherwise the settings may be for another machine, so this one's ports and rights are not tried.
 func (s Server) Check(ctx context.Context, snapshot string) error {
-	set, voter := s.Settings, len(s.Settings.Follow) == 0
+	set, voter := s.Settings, !s.Settings.NeverVotes()
 	ports := append(s.clientPorts(), portsOf("--listen-peer-urls", set.ListenPeerURLs)...)
 	authOn, err := datadir.Foresee(set.DataDir)
 	problems := []error{err, checkClashes(ports), s.Certificates.CheckDates()}

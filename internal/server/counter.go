@@ -12,7 +12,7 @@ import (
 
 // openCounter finds a member's counter its place. Call done once the replica has stopped.
 func (s Server) openCounter() (_ proof.Counter, done func(), _ error) {
-	if len(s.Settings.Follow) > 0 { // a read replica promises nothing
+	if s.Settings.NeverVotes() { // a read replica promises nothing
 		return nil, func() {}, nil
 	}
 	counter, err := counterfile.Open(s.Settings.CounterDir, datadir.LiveIn(s.Settings.DataDir).Log())

@@ -124,6 +124,8 @@ func (s Server) serve(ctx context.Context, options api.Options) error {
 		case <-ctx.Done():
 			s.Logger.Info("stopping")
 			r.HandOver()
+		case <-r.Regions().Reopening():
+			r.HandOver()
 		case <-serving.Done():
 		}
 		return nil
@@ -161,6 +163,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Unlisted:              set.InitialCluster == "",
 		Token:                 set.InitialClusterToken,
 		Follow:                set.Follow.Strings(),
+		Region:                set.Region,
 		Prefixes:              state.NewPrefixes(set.FollowPrefix...),
 		Archive:               set.Archive,
 		ArchiveRetention:      set.ArchiveRetention,

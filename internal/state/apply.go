@@ -188,6 +188,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.changeHold(e.body)
 	case kindListQuotas:
 		err = schema.ErrUnknownRequest
+	case kindRegions:
+		err = u.recordRegions(e.body)
 	case kindMigrate:
 		u.effects.Quotas.Forget()
 		err = u.migrate(e.body)

@@ -59,6 +59,7 @@ const (
 	kindChangeQuota kind = 93
 	kindListQuotas  kind = 94
 	kindHoldLeases  kind = 95
+	kindRegions     kind = 103
 )
 
 // since returns the cluster version that brought the kind.
@@ -115,6 +116,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindSpendRevision:  {},
 	kindNameStore:      {},
 	kindEnrol:          {},
+	kindRegions:        {},
 	kindHoldVersion:    {},
 	kindStep:           {},
 	kindStampLeases:    {},

@@ -68,12 +68,8 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 		return Accepted{}, err
 	}
 
-	err = makeSeed(ctx, dir, datadir.Seed{Raise: !opts.KeepRevision, Accepted: true, Absentees: opts.Absentees}, logger)
-	if store.Doubted(err) {
-		logger.Warn("the storage file is damaged, so this member will take the others' data", "error", err, "keptAt", dir.Doubted())
-		err = dir.Replace(datadir.Identity{Seed: new(datadir.Seed)})
-	}
-	if err != nil {
+	seed := datadir.Seed{Raise: !opts.KeepRevision, Accepted: true, Absentees: opts.Absentees}
+	if err := seedOrBlank(ctx, dir, datadir.Identity{Seed: &seed}, logger); err != nil {
 		return Accepted{}, err
 	}
 	cluster, mark, err := live.Origin()
@@ -99,8 +95,23 @@ func completeReadReplica(ctx context.Context, dir *datadir.Dir, id datadir.Ident
 	return Accepted{Mark: mark, Cluster: cluster, ReadReplica: true, Kept: dir.Kept()}, dir.Live().SaveIdentity(id)
 }
 
-func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *slog.Logger) error {
-	live := dir.Live()
+// seedOrBlank gives the live disk the seed and the regions of a plan. Until that is done, it has the plan's pledge.
+func seedOrBlank(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logger *slog.Logger) error {
+	err := makeSeed(ctx, dir, plan, logger)
+	if !store.Doubted(err) {
+		return err
+	}
+	logger.Warn("the storage file is damaged, so this member will take the others' data", "error", err, "keptAt", dir.Doubted())
+	return dir.Replace(blankSeed(plan))
+}
+
+// blankSeed returns the identity of an empty disk that founds in a seed's place.
+func blankSeed(of datadir.Identity) datadir.Identity {
+	return datadir.Identity{Seed: &datadir.Seed{Peers: of.Seed.Peers}, Regions: of.Regions}
+}
+
+func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logger *slog.Logger) error {
+	live, seed := dir.Live(), *plan.Seed
 	old, err := live.Identity()
 	if errors.Is(err, vfs.ErrVersion) {
 		return err
@@ -117,7 +128,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	}
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
-	disowned := datadir.Identity{Members: old.Members, Accepted: history, Version: old.Version, Dispute: old.Dispute}
+	disowned := datadir.Identity{Members: old.Members, Accepted: history, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions}
 	if err := applyLog(ctx, live, disowned, logger); err != nil {
 		return err
 	}
@@ -148,7 +159,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, seed datadir.Seed, logger *
 	if err := backend.Seal(live.State()); err != nil {
 		return err
 	}
-	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Dispute: old.Dispute})
+	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Dispute: old.Dispute, Regions: plan.Regions})
 }
 
 // applyLog gives the disk an identity, and applies what follows the storage file in the log.

@@ -33,7 +33,7 @@ func rank(own, other epoch.History) epoch.Relation {
 
 // leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
 func (s situation) leftOut() (missing []string) {
-	if !s.disk.Seed.Accepted || len(s.file.members) == 1 {
+	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(s.file.members) == 1 {
 		return nil
 	}
 	urls := slices.Concat(s.othersURLs(s.founders()), s.PeerURLs)

@@ -27,6 +27,8 @@ const (
 	stepYield step = "yield"
 	// stepApply asks a cluster for a place.
 	stepApply step = "apply"
+	// stepFollow makes the disk that of a read replica.
+	stepFollow step = "follow"
 )
 
 // A decision is a step, with what that needs.
@@ -88,9 +90,9 @@ func (s situation) resume() decision {
 	return decision{step: stepRun}
 }
 
-// relevant leaves out the answers of other stores than the one that the settings state.
+// relevant leaves out the answers of other stores than the one that the settings state, and of clusters that this disk is to replace.
 func (s situation) relevant() []answer {
-	return those(s.answers, func(a answer) bool { return !s.foreign(a) })
+	return those(s.answers, func(a answer) bool { return !s.foreign(a) && !s.disk.Regions.Replaced(a.Cluster) })
 }
 
 func (s situation) foreign(a answer) bool {
@@ -106,6 +108,9 @@ func (s situation) rejoin(members []answer) decision {
 	own, err := s.ownCluster(members)
 	if err != nil {
 		return waitFor(err)
+	}
+	if s.follows(own) {
+		return decision{step: stepFollow, cluster: own[0].Cluster, members: own}
 	}
 	return decision{step: stepApply, cluster: own[0].Cluster, members: own}
 }

@@ -42,6 +42,7 @@ func both(traits ...trait) trait {
 func empty(*situation)       {}
 func existing(s *situation)  { s.Existing = true }
 func listening(s *situation) { s.listening = true }
+func inRegion(s *situation)  { s.Region = "west" }
 func contested(s *situation) { s.disk.Contested = true }
 func objected(s *situation)  { s.survivor = "r" }
 func invited(s *situation)   { s.invited = notYetf("invited") }
@@ -161,6 +162,8 @@ func TestWhatAStartDoes(t *testing.T) {
 		{"store ID: alone", both(stated, unlisted), nil, nil, stepWait, "swapline init"},
 		{"store ID: beside founders without one", stated, empty, empty, stepWait, "swapline init"},
 		{"store ID: its store answers", stated, nil, ourMember, stepApply, ""},
+		{"a region: it has a place", both(stated, inRegion), nil, ourMember, stepApply, ""},
+		{"a region: it has none", both(stated, inRegion), nil, both(ourMember, renamed), stepFollow, ""},
 		{"store ID: under other names and tokens", both(stated, token("t")), nil, both(ourMember, renamed, token("u")), stepApply, ""},
 		{"store ID: another has its peers' places", stated, stranger, stranger, stepWait, "is not of the store"},
 		{"store ID: one with no ID has them", stated, member(0, otherCluster), nil, stepWait, "is not of the store"},

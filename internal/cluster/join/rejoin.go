@@ -46,7 +46,7 @@ type Admission struct {
 
 // rejoin applies for a place in the cluster that was decided on.
 func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
-	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()))
+	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()), now.former)
 	switch {
 	case refusal != "":
 		return notYet{reason: refusal}
@@ -73,9 +73,10 @@ func (s *starter) addressesOf(ctx context.Context, cluster []answer, asked []str
 }
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
-func (s *starter) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
+// former is the identity of a disk that was set aside, if any.
+func (s surveyor) apply(ctx context.Context, cluster uint64, urls []string, former datadir.Identity) (consent Admission, refusal string) {
 	application := Application{Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs, Concedes: s.store.Dir.Concedes()}
-	if former := s.opened.former; former.Cluster == cluster {
+	if former.Cluster == cluster {
 		application.Victor = former.Victor
 	}
 	body, _ := json.Marshal(application) // strings and numbers cannot fail

@@ -22,6 +22,9 @@ type Settings struct {
 	Token    string
 	// HoldVersion, unless it is zero, is the highest version to found a cluster at, if its data allows.
 	HoldVersion compat.Version
+	// Region, if set, makes an empty disk that has no place a read replica. It then looks for its cluster at Seeds too.
+	Region string
+	Seeds  []string
 }
 
 // title names this replica in others' logs.

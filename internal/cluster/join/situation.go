@@ -87,5 +87,8 @@ func (s situation) toAsk() []string {
 	if s.disk.Cluster != 0 {
 		return s.othersURLs(nil, s.minorityFellows())
 	}
-	return s.othersURLs(s.founders(), s.former.Members, s.disk.Members, s.inviters)
+	if s.disk.Promoting() { // the other region may be silent, and would slow every survey
+		return s.othersURLs(nil, s.disk.Regions.Primary.Replicas)
+	}
+	return s.othersURLs(s.founders(), s.former.Members, s.disk.Members, s.inviters, []state.Member{{PeerURLs: s.Seeds}})
 }

@@ -92,6 +92,9 @@ func (s situation) standing() Standing {
 	}
 	own.HasDoubted, own.Listening, own.Survivor, own.Init = s.hasDoubted, s.listening, s.survivor, s.initialized()
 	own.Charter = fmt.Sprintf("token %q, members %s", s.Token, strings.Join(names(s.founders()), ","))
+	if s.disk.Promoting() { // read replicas have never had to agree on a token
+		own.Charter = "the promotion of " + strings.Join(names(s.founders()), ",")
+	}
 	switch {
 	case s.listening || s.invited != nil:
 	case s.recovering():

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -75,7 +76,7 @@ func (s *starter) situation() situation {
 		now.claims[url] = c
 	}
 	var recent bool
-	if now.inviters, recent = s.listener.invitation(); recent {
+	if now.inviters, recent = s.listener.invitation(); recent && !now.disk.Promoting() { // the cluster that it replaces may list it
 		now.invited = s.listener.obstacle()
 	}
 	if survivor := s.survivor.Load(); survivor != nil {
@@ -147,8 +148,12 @@ func (s *starter) carryOut(ctx context.Context, d decision, now situation) error
 			return err
 		}
 		return s.rejoin(ctx, d, now)
+	case stepFollow:
+		return cmp.Or(s.store.UpdateIdentity(func(id *datadir.Identity) {
+			*id = datadir.Identity{Member: id.Member, Cluster: d.cluster, Members: d.members[0].Members, ReadReplica: true}
+		}), ErrNewRole)
 	case stepYield:
-		return &store.Doubt{Reason: d.why.Error(), Successor: &datadir.Identity{Seed: &datadir.Seed{Peers: now.disk.Seed.Peers}}}
+		return &store.Doubt{Reason: d.why.Error(), Successor: new(blankSeed(now.disk))}
 	case stepStrand:
 		if s.stranded.Store(true); len(now.answers) > 0 {
 			wait.Sleep(ctx, farewellSurveys*s.callTimeout(now.answers[0].url))
@@ -178,7 +183,7 @@ func (s *starter) becomeFounder(cluster uint64, founding *datadir.Founding) erro
 		}
 		*id = datadir.Identity{
 			Member: id.Member, Cluster: cluster, Since: founding.Contents.Index + 1, Order: id.Order,
-			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents,
+			Members: founding.Members, Founding: founding, Genesis: contents == founding.Contents, Regions: founding.Regions,
 		}
 	})
 }
@@ -206,7 +211,9 @@ func (s *starter) writeGenesis(ctx context.Context, cluster uint64, founding *da
 		if founding.Store != 0 {
 			s.store.WriteStoreID(founding.Store)
 		}
-		err = s.store.Applier.Found(cluster, founding.Members, founding.Revision, founding.Version)
+		if err = s.store.WriteRegions(founding.Regions); err == nil {
+			err = s.store.Applier.Found(cluster, founding.Members, founding.Revision, founding.Version)
+		}
 	}
 	if err == nil {
 		err = s.store.Backend.Flush(ctx)

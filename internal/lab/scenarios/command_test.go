@@ -35,7 +35,7 @@ func (s *stage) succeeds(_ any, err error) {
 // rootAndApp turns authentication on, and returns clients for root and for a user who has only /app/.
 func (s *stage) rootAndApp(n *node) (root, app *clientv3.Client) {
 	as := func(name, password string) *clientv3.Client {
-		return clustertest.Client(s.t, clientv3.Config{Endpoints: []string{n.ClientURL}, Username: name, Password: password})
+		return clustertest.Client(s.t, clientv3.Config{Endpoints: []string{n.ClientURL}, TLS: s.ClientTLS(), Username: name, Password: password})
 	}
 	ctx, nobody := s.within(patience), as("", "")
 	s.succeeds(nobody.UserAdd(ctx, "root", "SECRET"))

@@ -24,7 +24,7 @@ import (
 
 // archiver returns the first whole read replica, which keeps an archive, or nil.
 func (w *world) archiver() *machine {
-	if w.ReadReplicas == w.PartialReplicas {
+	if w.ReadReplicas == w.PartialReplicas || w.Regions {
 		return nil
 	}
 	return w.machines[w.Voters]

@@ -21,6 +21,8 @@ type Founding struct {
 	// Store is zero before the fourth version. NewStore is set if it was drawn, as no founder had one.
 	Store    state.StoreID `json:",omitempty"`
 	NewStore bool          `json:",omitempty"`
+	// Regions is set if a region was promoted by force.
+	Regions state.Regions `json:",omitzero"`
 }
 
 // Seed describes a restored backup, an accepted disk, or one that is to found an empty store.

@@ -45,8 +45,14 @@ type Identity struct {
 	Met Meeting `json:",omitzero"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
+	// WasMember is set until a member that has become one has dropped what it does not know to be committed.
+	WasMember bool `json:",omitempty"`
 	// AcceptedAt is the index at which an operator has last accepted a read replica's disk.
 	AcceptedAt uint64 `json:",omitempty"`
+	// Regions is the newest record that the disk has met, or that of the cluster which it is being promoted to found.
+	Regions state.Regions `json:",omitzero"`
+	// Pledge has the peer URLs of that cluster's founders by name, until the disk is a seed.
+	Pledge map[string][]string `json:",omitempty"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.
 	Keep bool `json:",omitempty"`
 	// Admitted is what the leader that let this disk in had committed. It is kept until the disk has a file.
@@ -74,6 +80,11 @@ type Identity struct {
 // FoundedWithData reports whether the cluster is known to have begun from a restore or from accepted disks.
 func (id Identity) FoundedWithData() bool {
 	return id.Restored || id.Founding != nil && id.Founding.Contents.Index > 0
+}
+
+// Promoting reports whether the disk is to found a cluster for a region that is promoted by force.
+func (id Identity) Promoting() bool {
+	return id.Pledge != nil || id.Seed != nil && id.Regions.Serial != 0
 }
 
 // OtherThan reports whether the disk, and so its log, is known to be of another cluster than this.

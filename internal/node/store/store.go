@@ -157,7 +157,10 @@ func Open(o Options) (_ *Store, err error) {
 	if err := s.noteVersionOf(view); err != nil {
 		return nil, err
 	}
-	return s, s.AlignLog()
+	if err := s.AlignLog(); err != nil || !id.WasMember {
+		return s, err
+	}
+	return s, s.UpdateIdentity(func(id *datadir.Identity) { id.WasMember = false })
 }
 
 func roleMismatch(o Options) error {

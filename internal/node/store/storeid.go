@@ -46,3 +46,10 @@ func (s *Store) WriteStoreID(id state.StoreID) {
 	state.SetStoreID(b, id)
 	b.Publish()
 }
+
+// WriteRegions is the same for [state.FoundRegions].
+func (s *Store) WriteRegions(given state.Regions) error {
+	b := s.Backend.Begin()
+	defer b.Publish()
+	return state.FoundRegions(b, given)
+}

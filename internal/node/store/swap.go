@@ -145,7 +145,9 @@ func (s *Store) Overtake(ctx context.Context, file *backend.Staged, origin uint6
 func (s *Store) AlignLog() error {
 	mark := s.Backend.Flushed()
 	logged := s.loggedLandmarks(mark)
-	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term {
+	// A read replica's log has only committed entries. One that was a member may have others.
+	unsure := s.Identity().WasMember && s.LastIndex() > max(s.Log.HardState().GetCommit(), mark.Index)
+	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term || unsure {
 		s.history.unsaved.Store(true)
 		if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 			return err

@@ -43,9 +43,14 @@ func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
 // way out of a dispute, in which there may be no sound file to ask, so this replica's own then decides.
 func (r *Reader) MayChangeMembers(ctx context.Context, c state.Credential) error {
 	if r.file.store.Disputed() {
-		return rootDenial(r.query(ctx, c, lookAtRoot()).Err)
+		return r.MayAdministerHere(ctx, c)
 	}
 	return r.MayAdminister(ctx, c)
+}
+
+// MayAdministerHere goes by this replica's file, however old. That must not be blank.
+func (r *Reader) MayAdministerHere(ctx context.Context, c state.Credential) error {
+	return rootDenial(r.query(ctx, c, lookAtRoot()).Err)
 }
 
 func lookAtRoot() proto.Message { return &pb.AuthRoleGetRequest{Role: "root"} }

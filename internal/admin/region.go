@@ -1,0 +1,13 @@
+package admin
+
+import "github.com/swapline/swapline/internal/cluster/region"
+
+// Region takes an order about the standby region. It needs the root role.
+const Region Method[RegionOrder, region.Report] = "Region"
+
+// A RegionOrder may bring its own login, since no token is given out while there is no leader.
+type RegionOrder struct {
+	region.Order
+	User     string `json:"user,omitempty"`
+	Password []byte `json:"password,omitempty"`
+}

@@ -1,0 +1,141 @@
+// Package region moves a cluster's voters to a standby region, whose replicas are read replicas until then.
+//
+// A planned switch is one entry that says where the voters belong, and ordinary changes of members that any
+// leader then makes (switch.go). A forced one founds a new cluster from the standby's disks (force.go).
+//
+// Invariants:
+//  1. A planned switch stays within one raft group, so no crash or repetition lets two regions take writes.
+//  2. Nobody is told to yield. A replica asks those that its own log has registered, and judges their answers (yield.go).
+//  3. A replica that yields keeps its disk.
+package region
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// A replica looks at its file every stepInterval, or every idleInterval if it has no region.
+	stepInterval = 100 * time.Millisecond
+	idleInterval = time.Second
+	// complaintInterval is how often the log names a step that keeps failing.
+	complaintInterval = 5 * time.Second
+)
+
+// Options configures an Agent.
+type Options struct {
+	// Region is empty for a replica that never changes its role.
+	Name, Region string
+	PeerURLs     []string
+
+	Store   *store.Store
+	Network *peer.Network
+	// A member has a Node, and a read replica an Outpost.
+	Node    *raftnode.Node
+	Outpost *join.Outpost
+	// Working reports whether this replica hears a leader that has a majority, or an upstream that does.
+	Working func() bool
+	// Commit returns once this replica has applied a command.
+	Commit func(context.Context, state.Command) error
+	// Stop ends the replica at once.
+	Stop   func(error)
+	Logger *slog.Logger
+}
+
+// An Agent is one replica's part in all this.
+type Agent struct {
+	Options
+	role role
+	// worked is when Working last held.
+	worked atomic.Pointer[time.Time]
+}
+
+// New registers the agent's calls with the network.
+func New(o Options) *Agent {
+	a := &Agent{Options: o, role: newRole()}
+	o.Network.HandleCall(peer.CallRegionCard, a.serveCard)
+	o.Network.HandleCall(peer.CallRetire, a.serveRetire)
+	o.Network.HandleCall(peer.CallPledge, a.servePledge)
+	return a
+}
+
+// Run works until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var patrolling sync.WaitGroup
+	defer patrolling.Wait()
+	startPatrol := sync.OnceFunc(func() { patrolling.Go(func() { patrol{a}.run(ctx) }) })
+	interval, leader, complaints := stepInterval, switcher{Agent: a}, rate.Sometimes{Interval: complaintInterval}
+	if a.Region == "" {
+		interval = idleInterval
+	}
+	for wait.Beat(ctx, interval) {
+		working := a.Working()
+		if working {
+			a.worked.Store(new(time.Now()))
+		}
+		err := a.noteRegions()
+		if a.known().Standby.Name != "" {
+			startPatrol()
+		}
+		switch {
+		case a.Node != nil:
+			err = errors.Join(err, leader.step(ctx))
+		case working && a.Region != "":
+			err = errors.Join(err, a.enlist(ctx))
+		}
+		if err != nil && ctx.Err() == nil {
+			complaints.Do(func() { a.Logger.Warn("a step between regions failed, and will be tried again", "error", err) })
+		}
+	}
+}
+
+// known returns the newest record that this disk has met. A start has it before the log is applied, and a blank disk before its file.
+func (a *Agent) known() state.Regions { return a.Store.Identity().Regions }
+
+// recorded returns the record in the file.
+func (a *Agent) recorded() (state.Regions, error) {
+	view := a.Store.Backend.Pin()
+	defer view.Release()
+	return state.RegionsOf(view)
+}
+
+func (a *Agent) noteRegions() error {
+	regions, err := a.recorded()
+	isNews := func(id *datadir.Identity) bool {
+		return id.Cluster != 0 && !id.Genesis && !id.Promoting() && regions.Serial > id.Regions.Serial
+	}
+	if err != nil || !isNews(a.Store.Identity()) {
+		return err
+	}
+	if regions, err = a.recorded(); err != nil { // the first look may be from before a founding
+		return err
+	}
+	return a.Store.UpdateIdentity(func(id *datadir.Identity) {
+		if isNews(id) {
+			id.Regions = regions
+		}
+	})
+}
+
+// record replaces the record that next was made from.
+func (a *Agent) record(ctx context.Context, next state.Regions) error {
+	next.Serial++
+	if err := a.Commit(ctx, state.RecordRegions(next)); err != nil {
+		return err
+	}
+	return a.noteRegions()
+}

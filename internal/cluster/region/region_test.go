@@ -1,0 +1,80 @@
+package region
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// membersOf has one member for each letter. A capital is a learner that wants a vote.
+func membersOf(letters string) (members []state.Member) {
+	for _, letter := range letters {
+		name := strings.ToLower(string(letter))
+		learner := name != string(letter)
+		members = append(members, state.Member{ID: uint64(name[0]), Name: name, PeerURLs: []string{"http://" + name + ":2380"}, Learner: learner, WantsVote: learner})
+	}
+	return members
+}
+
+func TestMovesOfASwitch(t *testing.T) {
+	for _, c := range []struct {
+		members, unfit string
+		leader         rune
+		overdue        bool
+		want           move
+		replica        string
+	}{
+		{"abc", "", 'a', false, moveAdd, "x"},
+		{"abcX", "", 'a', false, moveWait, ""},
+		{"abcX", "x", 'a', true, moveAdd, "y"},
+		{"abcxYZ", "yz", 'a', true, moveWait, ""},
+		{"abcxyz", "yz", 'x', true, moveWait, ""},
+		{"abcXyz", "x", 'a', true, moveLead, "y"},
+		{"abcxyz", "", 'z', false, moveRetire, "a"},
+		{"abcxyz", "c", 'z', false, moveRetire, "c"},
+		{"cxyz", "", 'c', false, moveLead, "x"},
+		{"xyz", "", 'x', false, moveFinish, ""},
+	} {
+		fit := func(id uint64) bool { return !strings.ContainsRune(c.unfit, rune(id)) }
+		got, m := position{state.Region{Replicas: membersOf("xyz")}, membersOf(c.members), uint64(c.leader), fit, c.overdue}.next()
+		if got != c.want || m.Name != c.replica {
+			t.Errorf("%+v: got %s %q", c, got, m.Name)
+		}
+	}
+}
+
+func TestOfTwoClustersAtMostOneYields(t *testing.T) {
+	after := func(cluster uint64, takeovers ...state.Takeover) card {
+		return card{Cluster: cluster, Regions: state.Regions{Takeovers: takeovers}}
+	}
+	yields := func(own, other card) bool {
+		return supersedes(other, datadir.Identity{Cluster: own.Cluster, Regions: own.Regions})
+	}
+	west, east, back := state.Takeover{Cluster: 1, Region: "west", At: 10}, state.Takeover{Cluster: 1, Region: "east", At: 20}, state.Takeover{Cluster: 2, Region: "east", At: 5}
+	for name, c := range map[string]struct {
+		own, other card
+		yields     bool
+	}{
+		"to its successor":                  {after(1), after(2, west), true},
+		"to that one's, whatever the clock": {after(1), after(3, west, back), true},
+		"after a takeover of its own":       {after(2, west), after(3, west, back), true},
+		"to the later of two regions":       {after(2, west), after(3, east), true},
+		"not to a restore":                  {after(1), after(2), false},
+		"not to a restore of itself":        {after(2, west), after(3, west), false},
+		"not to another's successor":        {after(9), after(2, west), false},
+		"not to a founding that may fail":   {after(1), after(0, west), false},
+	} {
+		if got, reverse := yields(c.own, c.other), yields(c.other, c.own); got != c.yields || reverse {
+			t.Errorf("%s: it yields: %v, and the other: %v", name, got, reverse)
+		}
+	}
+}
+
+func TestNobodyYieldsToAMinorityOfFounders(t *testing.T) {
+	founder := card{Cluster: 2, Regions: state.Regions{Primary: state.Region{Replicas: membersOf("xyz")}}}
+	if established(founder, []card{founder, {Cluster: 1}, {}}) || !established(founder, []card{founder, founder}) {
+		t.Error("a founding counts with other than a majority")
+	}
+}

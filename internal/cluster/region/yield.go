@@ -1,0 +1,106 @@
+package region
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// patrolInterval is how often a voter asks the standby whether it has taken over.
+	patrolInterval = 250 * time.Millisecond
+	// A read replica asks only once it has had no upstream for orphanedAfter, so that an election brings no crowd.
+	orphanedAfter = 2 * time.Second
+)
+
+// A patrol finds out whether the store has gone on without this replica.
+type patrol struct{ *Agent }
+
+// Vet returns why a member must not start, if it must not. So a region that returns within reach of its successor takes no write.
+func (a *Agent) Vet(ctx context.Context) error {
+	regions := a.known()
+	return patrol{a}.judge(a.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas))
+}
+
+func (p patrol) run(ctx context.Context) {
+	// Fellow replicas may know more than one that has no leader, or no way to the standby.
+	for worked, cutOff := time.Now(), false; wait.Sleep(ctx, patrolInterval); {
+		working, regions := p.Working(), p.known()
+		if working {
+			worked = time.Now()
+		}
+		if p.Node == nil && time.Since(worked) < orphanedAfter {
+			continue
+		}
+		if working && !cutOff {
+			regions.Primary.Replicas = nil
+		}
+		cards := p.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas)
+		cutOff = regions.Switching || !slices.ContainsFunc(cards, func(c card) bool { return c.Working && lists(regions.Standby.Replicas, c.PeerURLs) })
+		if why := p.judge(cards); why != nil {
+			p.Stop(why)
+			return
+		}
+	}
+}
+
+func (p patrol) judge(cards []card) error {
+	id := *p.Store.Identity()
+	for _, c := range cards {
+		switch {
+		case supersedes(c, id) && established(c, cards):
+			return p.yieldTo(c)
+		case switchedWithout(c, id):
+			return raftnode.ErrRemoved
+		}
+	}
+	return nil
+}
+
+// supersedes reports whether the card's cluster has taken the place of a disk's. Of two established clusters it holds for at most one.
+func supersedes(c card, id datadir.Identity) bool {
+	ours, theirs := id.Regions.Takeovers, c.Regions.Takeovers
+	switch {
+	case c.Cluster == 0 || c.Promoting || c.Cluster == id.Cluster || id.Regions.Replaced(c.Cluster):
+		return false
+	case c.Regions.Replaced(id.Cluster):
+		return true
+	case !slices.ContainsFunc(ours, func(t state.Takeover) bool { return c.Regions.Replaced(t.Cluster) }):
+		return false
+	}
+	// Both come from one cluster. Of two orders to one region only one gets a majority. Between two regions, the later stands.
+	our, their := ours[len(ours)-1], theirs[len(theirs)-1]
+	return their.At > our.At || their.At != our.At && their.Cluster == our.Cluster && their.Region == our.Region
+}
+
+// established reports whether the card's cluster is known to have had a majority. A promotion can fail half way.
+func established(c card, cards []card) bool {
+	fellows := those(cards, func(other card) bool { return other.Cluster == c.Cluster })
+	return c.Working || c.ReadReplica || isMajority(len(fellows), c.Regions.Primary)
+}
+
+// switchedWithout reports whether a member has missed the switch that removed it. None of the members that it knows is left to say so.
+func switchedWithout(c card, id datadir.Identity) bool {
+	return !id.ReadReplica && c.Cluster == id.Cluster && c.Working && c.Regions.Serial > id.Regions.Serial && !c.Regions.Switching &&
+		c.Applied >= id.Since && !state.Lists(c.Members, id.Member)
+}
+
+func (p patrol) yieldTo(c card) error {
+	doubt := &store.Doubt{Keep: true, Reason: fmt.Sprintf("the region %q was promoted by force, and cluster %x has taken this one's place: "+
+		"this disk may hold acknowledged writes that it lacks", c.Regions.Takeovers[len(c.Regions.Takeovers)-1].Region, c.Cluster)}
+	if p.Region != "" || p.Node == nil {
+		members := c.Members
+		if len(members) == 0 { // it has only just yielded itself
+			members = c.Regions.Primary.Replicas
+		}
+		doubt.Successor = &datadir.Identity{Cluster: c.Cluster, Members: members, ReadReplica: true, Regions: c.Regions}
+	}
+	return doubt
+}
