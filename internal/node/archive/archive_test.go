@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
@@ -275,5 +276,42 @@ func TestABaseWithAJobInItRestoresNoLaterRevisionThanWasAskedFor(t *testing.T) {
 	}
 	if got, err := restore(t, dir, files[0].end.Time.Format(time.RFC3339Nano)); got != fmt.Sprint(files[0].end.Revision+1, ":") {
 		t.Errorf("its time gave %.20q and %v", got, err)
+	}
+}
+
+func TestThePointThatARefusalOffersHasWhatChangedAfterTheLastRevision(t *testing.T) {
+	dir, files := fixture(t)
+	last := files[len(files)-1]
+	before, err := readChanges(dir, last)
+	must(t, err)
+	command, err := state.Request(state.Server, &pb.AuthRoleAddRequest{Name: "late"})
+	must(t, err)
+	history, entry := before.historyAt(last.end.Index), before.stretches[0].entries[0]
+	entry.Data = slices.Concat(bytes.TrimSuffix(entry.Data, apply.FromLog(entry).Command), []byte(command))
+	last.after, last.end = last.end.Index, Point{last.end.Time.Add(time.Second), last.end.Index + 1, last.end.Revision}
+	data := appendName(appendPoint(appendEntry(appendHeader(nil, history), entry), last.end), last)
+	must(t, errors.Join(os.WriteFile(filepath.Join(dir, last.name()), sealed(data), 0o600), head{last, time.Now().Add(-time.Hour)}.write(dir)))
+
+	_, refusal := restore(t, dir, "")
+	_, advice, _ := strings.Cut(fmt.Sprint(refusal), "pass --until ")
+	offered, _, _ := strings.Cut(advice, " ")
+	target, err := ParseTarget(offered)
+	must(t, err)
+	if got, err := Restore(t.Context(), dir, t.TempDir(), target, backup.Options{}, new(Progress)); got != last.end {
+		t.Errorf("--until %s gave entry %d and %v, want entry %d", offered, got.Index, err, last.end.Index)
+	}
+}
+
+// An archiver whose directory was emptied or reverted counts its eras again, and the copy still has the old ones.
+func TestAHeadVouchesOnlyForItsOwnEra(t *testing.T) {
+	dir, files := fixture(t)
+	newest := files[0]
+	newest.era, newest.end.Time = newest.era-1, now()
+	must(t, head{newest, time.Now()}.write(dir))
+	if got, err := restore(t, dir, ""); err == nil || !strings.Contains(err.Error(), "another era") {
+		t.Errorf("got %q and %v", got, err)
+	}
+	if _, err := Inspect(t.Context(), dir, new(Progress)); err == nil {
+		t.Error("the check passed")
 	}
 }

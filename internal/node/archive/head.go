@@ -60,3 +60,8 @@ func decodeHead(text []byte) (head, error) {
 }
 
 func (h head) current() bool { return time.Since(h.complete).Abs() <= currentFor }
+
+// supersedes reports whether the archiver went on in another era after a chain. One whose disk was reverted counts its eras again.
+func (h head) supersedes(c chain) bool {
+	return !h.newest.sameEra(c[0]) && h.newest.owner == c[0].owner && h.newest.end.Time.After(c.end().Time)
+}

@@ -189,7 +189,7 @@ func (r *reading) newest() Target {
 // requireClear refuses a target that could mean another point than the chain's.
 func (r *reading) requireClear(t Target, links chain) error {
 	if t == (Target{}) && !r.head.current() {
-		return offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
+		return r.offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
 	}
 	// Two replicas that archive one cluster have the same revisions.
 	others := r.files.without(func(f file) bool {
@@ -201,8 +201,13 @@ func (r *reading) requireClear(t Target, links chain) error {
 	return nil
 }
 
-func offer(problem string, nearest chain) error {
-	return fmt.Errorf("%s. The last point that can be restored is %v: pass --until %d", problem, nearest.end(), nearest.end().Revision)
+// offer names a chain's end by its time, unless a wrong clock makes that mean another point. Its revision may be far older than its last entry.
+func (r *reading) offer(problem string, nearest chain) error {
+	end, byTime := nearest.end(), ""
+	if links, reaches := r.intact().cover(Target{time: end.Time}); reaches && links.last() == nearest.last() {
+		byTime = fmt.Sprintf("pass --until %v for all of it. To leave out the changes to users, roles, quotas and leases since that revision, ", Target{time: end.Time})
+	}
+	return fmt.Errorf("%s. The last point that can be restored is %v: %spass --until %d", problem, end, byTime, end.Revision)
 }
 
 // plan returns intact files that reach the target. Its error names the last point that can be restored.
@@ -216,7 +221,9 @@ func (r *reading) plan(ctx context.Context, t Target) (chain, error) {
 		case err != nil:
 			return nil, err
 		case intact && reaches && t.last.kind != "" && r.headless != nil:
-			return nil, offer(r.headless.Error(), links)
+			return nil, r.offer(r.headless.Error(), links)
+		case intact && reaches && t.last.kind != "" && r.head.supersedes(links):
+			return nil, fmt.Errorf("%s names %s, which is of another era than the highest: give that file's time, or a directory with only its era's files", headName, r.head.newest.name())
 		case intact && reaches:
 			return links, nil
 		case intact:
@@ -239,7 +246,7 @@ func (r *reading) refusal(t Target, nearest chain) error {
 	}
 	problem := fmt.Sprintf("the archive does not reach %v (%s)", t, why)
 	if nearest != nil {
-		return offer(problem, nearest)
+		return r.offer(problem, nearest)
 	}
 	if spans := r.intact().spans(); len(spans) > 0 {
 		return fmt.Errorf("%s. The first point that can be restored is %v", problem, spans[0].From)
