@@ -163,6 +163,7 @@ var validRequests = map[string]proto.Message{
 	"MemberUpdate": &pb.MemberUpdateRequest{PeerURLs: []string{"http://127.0.0.1:1"}},
 }
 
+// Promises: watch-12.
 func TestAuthChangesReachOpenWatchesAndSurviveASwap(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))
@@ -219,6 +220,7 @@ func (h harness) expectEnd(responses clientv3.WatchChan, want error) {
 	}
 }
 
+// Promises: access-13.
 func TestCertificateNamesAUser(t *testing.T) {
 	t.Parallel()
 	authority := certstest.Authority(t, "clients")
@@ -247,6 +249,8 @@ func TestCertificateNamesAUser(t *testing.T) {
 }
 
 // A blank file has authentication off, and the request outlasts it.
+//
+// Promises: read-10.
 func TestAReplicaThatLostItsDiskTellsNobodyWhatItFetches(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3})
 	n := h.follower()

@@ -148,6 +148,7 @@ func (y tenancy) afterSwapAndElection(change func(at *cluster.Node)) {
 	y.expect("settle", y.WaitHealthy(y.ctx), nil)
 }
 
+// Promises: access-15.
 func TestDeniedWritesStayOutOfTheLogAndAGrantWorksAtOnce(t *testing.T) {
 	y := startTenancy(t)
 	theirs, token := must(y.root.Grant(y.ctx, 600)).ID, y.token("machine")
@@ -183,6 +184,7 @@ func TestDeniedWritesStayOutOfTheLogAndAGrantWorksAtOnce(t *testing.T) {
 	}
 }
 
+// Promises: access-17.
 func TestQuotasBindEveryReplicaAndSpareTheLog(t *testing.T) {
 	y := startTenancy(t)
 	y.afterSwapAndElection(func(at *cluster.Node) {
@@ -268,6 +270,7 @@ func TestRateLimitsBindEveryReplica(t *testing.T) {
 	}
 }
 
+// Promises: access-17.
 func TestHeldLeasesOutlastASwapAndAnElection(t *testing.T) {
 	y := startTenancy(t)
 	y.afterSwapAndElection(func(at *cluster.Node) {
@@ -289,6 +292,7 @@ func TestHeldLeasesOutlastASwapAndAnElection(t *testing.T) {
 	y.fails("root", "leases release", "not held")
 }
 
+// Promises: access-16.
 func TestAFloodWaitsAndIsNamed(t *testing.T) {
 	const delayed = "swapline_flood_delayed_writes_total"
 	y := startTenancy(t)

@@ -75,6 +75,7 @@ func (h harness) expectLine(lines *bufio.Reader, want string) {
 	}
 }
 
+// Promises: lock-4.
 func TestGatewayActsOnlyAsItsCaller(t *testing.T) {
 	t.Parallel()
 	authority := certstest.Authority(t, "clients")
@@ -145,6 +146,7 @@ func TestGatewayStreamsBothWays(t *testing.T) {
 	}
 }
 
+// Promises: lock-4.
 func TestGatewayKeepsToTheMemoryBudget(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1, Env: []string{"GOMEMLIMIT=128MiB"}})
 	c, client := h.caller(h.Node(0).ClientURL, nil, false), h.client(h.Node(0))

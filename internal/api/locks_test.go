@@ -54,6 +54,8 @@ func TestLockServiceQueuesWithClientLocks(t *testing.T) {
 }
 
 // A client that gives up and asks again has two calls with one key. The end of one must not take the lock from the other.
+//
+// Promises: lock-2.
 func TestLockCallThatEndsLeavesTheKeyOfALaterOne(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	client := h.client(h.Node(0))

@@ -36,6 +36,7 @@ func (h harness) tryLogin(ctx context.Context, n *cluster.Node, user, password s
 	return token, err
 }
 
+// Promises: access-11.
 func TestLoginWithItsOwnLiveTokenWritesNothing(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	n := h.Node(0)
@@ -57,6 +58,8 @@ func TestLoginWithItsOwnLiveTokenWritesNothing(t *testing.T) {
 }
 
 // Each wrong password that is answered while root waits has been hashed ahead of it.
+//
+// Promises: access-10.
 func TestWrongPasswordsHoldUpNoOtherUser(t *testing.T) {
 	const guessers = 100
 	h := start(t, cluster.Options{Size: 1, Env: []string{"GOMAXPROCS=2"}})
@@ -87,6 +90,7 @@ func TestWrongPasswordsHoldUpNoOtherUser(t *testing.T) {
 	}
 }
 
+// Promises: access-9.
 func TestNoDataDirectoryHoldsAToken(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3})
 	n := h.follower()

@@ -9,6 +9,8 @@ import (
 )
 
 // The uses come over half a period, within which at most one report is due, and the stop right after the last.
+//
+// Promises: access-5.
 func TestReplicaThatStopsForgetsNoUseOfAToken(t *testing.T) {
 	const ttl = 12 * time.Second
 	h := start(t, cluster.Options{Size: 3, Flags: []string{"--auth-token-ttl=12"}})

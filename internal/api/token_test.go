@@ -68,6 +68,7 @@ func watchRequest(key string) *pb.WatchRequest {
 	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}}
 }
 
+// Promises: access-5.
 func TestTokenInUseLastsEverywhereAndAnIdleOneEnds(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Flags: shortTokens})
 	h.enableAuth(h.client(h.Node(0)))
@@ -96,6 +97,7 @@ func TestTokenInUseLastsEverywhereAndAnIdleOneEnds(t *testing.T) {
 	}
 }
 
+// Promises: access-5.
 func TestTokenExpiresWhileTheClusterIsStopped(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -129,6 +131,7 @@ func TestTokenExpiresWhileTheClusterIsStopped(t *testing.T) {
 	}
 }
 
+// Promises: access-7.
 func TestStreamsOpenNothingNewAfterTheirTokenButWatchesGoOn(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1, Flags: shortTokens})
 	n := h.Node(0)
@@ -165,6 +168,7 @@ func TestStreamsOpenNothingNewAfterTheirTokenButWatchesGoOn(t *testing.T) {
 	}
 }
 
+// Promises: access-5.
 func TestLoginWorksOnAReplicaWhoseFileLacksItsSession(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true, Flags: shortLog})
 	lagging, leader := h.follower(), must(h.Leader(h.ctx))

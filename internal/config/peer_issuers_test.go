@@ -38,6 +38,7 @@ func expectPeer(t *testing.T, what string, c Certificates, root, caller certstes
 	}
 }
 
+// Promises: access-1.
 func TestRetiredAuthorityOfClientsMakesNoPeers(t *testing.T) {
 	root := certstest.Authority(t, "company")
 	services := root.Issue(t, "services")
@@ -51,6 +52,7 @@ func TestRetiredAuthorityOfClientsMakesNoPeers(t *testing.T) {
 	expectPeer(t, "another replica's client", openSides(t, root.Issue(t, "replica"), root.CertFile, ""), root, machine, false)
 }
 
+// Promises: access-1.
 func TestIssuerUnderBothRootsMakesNoPeers(t *testing.T) {
 	peers, clients := certstest.Authority(t, "peers"), certstest.Authority(t, "clients")
 	issuer := clients.Issue(t, "issuer")

@@ -50,6 +50,7 @@ func soon(t *testing.T, what string, holds func() bool) {
 	}
 }
 
+// Promises: lease-4.
 func TestNoLeaseExpiresWhileHoldersQueueAtAReadReplica(t *testing.T) {
 	t.Parallel()
 	voter := runHere(t)

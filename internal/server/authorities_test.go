@@ -53,6 +53,7 @@ func (a twoAuthorities) expectPeerPort(what string, shown certstest.Pair, want b
 	}
 }
 
+// Promises: access-1.
 func TestClientIssuedFarBelowThePeersRootIsNoPeer(t *testing.T) {
 	root := certstest.Authority(t, "root")
 	clients := root.Issue(t, "division").Issue(t, "clients")
@@ -62,6 +63,7 @@ func TestClientIssuedFarBelowThePeersRootIsNoPeer(t *testing.T) {
 	a.expectPeerPort("a client", clients.Issue(t, "machine"), false)
 }
 
+// Promises: access-1.
 func TestReloadedAuthorityLetsNoClientIn(t *testing.T) {
 	peers, clients := certstest.Authority(t, "peers"), certstest.Authority(t, "clients")
 	a, ctx := startWithAuthorities(t, peers, clients), testContext(t)

@@ -19,6 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+// Promises: access-2.
 func TestCheckRefusesABlankAuthorityForPeers(t *testing.T) {
 	peers := certstest.Authority(t, "peers")
 	own, path := peers.Issue(t, "replica"), filepath.Join(t.TempDir(), "swapline.yaml")
@@ -33,6 +34,8 @@ func TestCheckRefusesABlankAuthorityForPeers(t *testing.T) {
 }
 
 // The test listens where the replica expects its fellow founder.
+//
+// Promises: access-2.
 func TestReplicaDialsOnlyAnAllowedName(t *testing.T) {
 	peers := certstest.Authority(t, "peers")
 	own := peers.Issue(t, "replica")
@@ -81,6 +84,7 @@ func relayAs(t *testing.T, user int, source net.IP, to string) (address string) 
 	return listener.Addr().String()
 }
 
+// Promises: access-14.
 func TestAnotherUserCannotFollowFromAnotherAddress(t *testing.T) {
 	addresses, err := net.InterfaceAddrs()
 	check(t, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+// Promises: trouble-2.
 func TestAReplicaServesWhileNothingReadsItsLog(t *testing.T) {
 	unread, full, err := os.Pipe()
 	check(t, err)

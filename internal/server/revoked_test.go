@@ -25,6 +25,8 @@ import (
 )
 
 // Of two voters, neither can write without the other. Only one of them learns of the revocation.
+//
+// Promises: access-3.
 func TestRevokedPeerLosesItsOpenConnections(t *testing.T) {
 	authority, ctx := certstest.Authority(t, "peers"), testContext(t)
 	pairs := []certstest.Pair{authority.Issue(t, "kept"), authority.Issue(t, "stolen")}
@@ -94,6 +96,7 @@ func (c openClient) getVersion() error {
 	return err
 }
 
+// Promises: access-3.
 func TestRevokedClientLosesItsOpenConnections(t *testing.T) {
 	authority, retired, ctx := certstest.Authority(t, "clients"), certstest.Authority(t, "retired"), testContext(t)
 	server, stolen := authority.Issue(t, "server"), authority.Issue(t, "stolen")

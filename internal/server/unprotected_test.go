@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+// Promises: access-4.
 func TestUnprotectedListenerIsWarnedOfOnce(t *testing.T) {
 	const warning = "neither TLS nor authentication"
 	for name, c := range map[string]struct {

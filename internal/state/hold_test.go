@@ -7,6 +7,8 @@ import (
 )
 
 // A leader may have decided to raise the version before it applied the hold.
+//
+// Promises: upgrade-2.
 func TestRaiseBehindAHoldDoesNothing(t *testing.T) {
 	n := newNode(t)
 	for i, step := range []struct {

@@ -37,6 +37,7 @@ func (n outageNode) survivorReports(after time.Duration, used ...string) {
 
 func (n outageNode) hearingEnds() { n.report(auth.ClockReading{Heard: true}) }
 
+// Promises: access-5.
 func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
 	n := newOutageNode(t)
 	n.returns(2, 0)

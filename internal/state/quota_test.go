@@ -96,6 +96,8 @@ func drawQuotaWrite(t *rapid.T, depth int) proto.Message {
 }
 
 // The trial store has no quotas, and so shows what each write would do.
+//
+// Promises: access-17.
 func TestQuotasRefuseExactlyWhatWouldOutgrowThem(t *testing.T) {
 	patterns := rapid.SampledFrom([]string{"a", "a/", "a/a", "a/*/", "a/b/", "*/", "*/b/", "*/*/", "*/*/a", "b/ab/"})
 	limits := func(most int64) *rapid.Generator[int64] { return rapid.Int64Range(quota.Unlimited, most) }

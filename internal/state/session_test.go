@@ -122,6 +122,7 @@ func TestLoginsAloneClearOldSessions(t *testing.T) {
 	}
 }
 
+// Promises: access-8.
 func TestNoTokenCanBeMadeFromAFile(t *testing.T) {
 	n := withAlice(newUpgradedNode(t))
 	token := n.login("alice").Token

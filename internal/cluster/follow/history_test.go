@@ -88,6 +88,7 @@ func reverted(t *testing.T) (storetest.Disk, *Server, epoch.History) {
 	return d, &Server{ServerOptions: ServerOptions{Store: d.Store, Routes: routes}}, told
 }
 
+// Promises: fork-3.
 func TestALeaderThatWasRevertedWithItsMemoryFeedsNoReplicaOfItsLostWrites(t *testing.T) {
 	d, leader, reader := reverted(t)
 	lagging := d.History()
@@ -117,6 +118,7 @@ func TestNoLostEntryIsTakenAfterTheReadIndexOfARevertedLeader(t *testing.T) {
 	}
 }
 
+// Promises: fork-3.
 func TestARevertWithMemoryShowsAfterTheLogIsTrimmed(t *testing.T) {
 	d, leader, reader := reverted(t)
 	commitPuts(d, 10, 30, 2)

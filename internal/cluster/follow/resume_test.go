@@ -10,6 +10,8 @@ import (
 )
 
 // The voters trim their logs meanwhile, past the file that is on its way.
+//
+// Promises: swap-7.
 func TestAReadReplicasTransferGoesOnAfterItsLinkBreaks(t *testing.T) {
 	const sent, received = "swapline_snapshot_sent_bytes_total", "swapline_snapshot_transfer_received_bytes"
 	tr, replicas := grow(t, cluster.Options{Size: 5, Proxy: true, WholeFiles: true, Flags: []string{"--snapshot-count=20", "--snapshot-catchup-entries=5"}}, 1)

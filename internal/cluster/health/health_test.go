@@ -114,6 +114,7 @@ func (w *world) expectFit(when, want string) {
 	}
 }
 
+// Promises: slow-1, slow-2.
 func TestAHungPartIsAStallAfterTwoSeconds(t *testing.T) {
 	for _, part := range []Part{Log, Flusher, Applier} {
 		t.Run(part.String(), func(t *testing.T) {

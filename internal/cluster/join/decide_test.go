@@ -120,6 +120,7 @@ func among(a, b, c trait) situation {
 	return all[0]
 }
 
+// Promises: join-1.
 func TestWhatAStartDoes(t *testing.T) {
 	stated, ourMember, stranger := states(ours), member(ours, oldCluster), member(theirs, otherCluster)
 	choseA := both(ourMember, func(s *situation) { s.disk.Founding = &datadir.Founding{Members: []state.Member{{ID: 1}}} })

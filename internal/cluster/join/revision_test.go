@@ -34,6 +34,7 @@ func TestBumpedClusterStartsAtTheClockOrWaitsForIt(t *testing.T) {
 	}
 }
 
+// Promises: restore-8.
 func TestRestoresInQuickSuccessionRepeatNoRevision(t *testing.T) {
 	backups, seen, now := []int64{5}, int64(9), today
 	for _, backup := range []int{0, 1, 1, 0, 2} {

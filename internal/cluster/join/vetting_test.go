@@ -34,6 +34,7 @@ func startVetting(t *testing.T, members ...state.Member) (*Witness, func(time.Du
 	}
 }
 
+// Promises: disk-15.
 func TestOnlyVotersVouchForADisk(t *testing.T) {
 	w, vet := startVetting(t, state.Member{ID: 1}, state.Member{ID: 2}, state.Member{ID: 3}, state.Member{ID: 4, Learner: true})
 	w.PassedBy(4)

@@ -49,6 +49,7 @@ func TestADialPassesSilenceAndStrangersToReachItsMember(t *testing.T) {
 	}
 }
 
+// Promises: member-3.
 func TestOnlyTheMemberThatWasAskedCanCallBack(t *testing.T) {
 	n, inbound := newNetwork(t, alice), make(chan struct{})
 	n.Directory.Set(bob.Member, nil, nil)
@@ -84,6 +85,7 @@ func TestOnlyTheMemberThatWasAskedCanCallBack(t *testing.T) {
 	}
 }
 
+// Promises: member-2.
 func TestANameThatIsSlowToResolveIsReachedAndRemembered(t *testing.T) {
 	server, _ := serve(t, newNetwork(t, bob), plain)
 	to := Address{URL: strings.Replace(server.URL, "127.0.0.1", "bob.invalid", 1)}

@@ -6,6 +6,7 @@ import (
 	"testing"
 )
 
+// Promises: access-14.
 func TestLoopbackAdmitsOnlyTrustedUsers(t *testing.T) {
 	nobody := func(uint32) bool { return false }
 	for name, c := range map[string]struct {
@@ -33,6 +34,7 @@ func TestLoopbackAdmitsOnlyTrustedUsers(t *testing.T) {
 	}
 }
 
+// Promises: access-14.
 func TestLoopbackPortChecksACallerFromAnotherAddress(t *testing.T) {
 	addresses, err := net.InterfaceAddrs()
 	if err != nil {

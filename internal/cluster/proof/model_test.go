@@ -291,6 +291,7 @@ func (m model) recover(w world, leader int) world {
 
 var deep = flag.Bool("deep", false, "widen the model, which then takes minutes and some GB")
 
+// Promises: reboot-2.
 func TestNoOrderOfStepsLosesAWriteToOneRevertedDisk(t *testing.T) {
 	t.Parallel()
 	more := uint8(0)

@@ -24,6 +24,7 @@ func remembersAll(voters, present, unproven uint) bool {
 	return true
 }
 
+// Promises: reboot-3.
 func TestSufficesExactlyWhenNoWriteCanBeForgotten(t *testing.T) {
 	t.Parallel()
 	for n := 2; n <= 7; n++ {

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+// Promises: disk-17.
 func TestAMemberWithNoLeaderLearnsOfACommittedChangeFromAnyPeer(t *testing.T) {
 	r := newRig(t)
 	r.hearChange(memberChange(state.MemberRemove, 2), 1)

@@ -16,6 +16,8 @@ import (
 )
 
 // The node has committed entries 2 to 5 in term 2, and member 3 leads in term 3.
+//
+// Promises: fork-1.
 func TestALeaderThatLacksCommittedEntriesIsNotFollowed(t *testing.T) {
 	appends := func(index, logTerm, term, count uint64) func(*rig) {
 		return func(r *rig) { r.hear(raftpb.MsgApp, 3, 3, entriesAfter(index, logTerm, term, count, index)) }
@@ -88,6 +90,8 @@ func (r *rig) appendOf(id, count, index uint64, changed ...uint64) *raftpb.Messa
 }
 
 // Raft would take the entries that the node has for the second leader's, and commit them.
+//
+// Promises: fork-1.
 func TestASecondLeaderInOneTermIsNotFollowed(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
@@ -98,6 +102,7 @@ func TestASecondLeaderInOneTermIsNotFollowed(t *testing.T) {
 	storetest.Equal(t, "last index", r.Store.LastIndex(), 6)
 }
 
+// Promises: fork-1.
 func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
@@ -115,6 +120,8 @@ func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
 }
 
 // The node was left out of the revert, and has the leader's lost entries up to 5.
+//
+// Promises: fork-3.
 func TestALeaderThatWasRevertedWithItsMemoryIsNotFollowed(t *testing.T) {
 	for name, c := range map[string]struct {
 		count, from, changed uint64
@@ -135,6 +142,7 @@ func TestALeaderThatWasRevertedWithItsMemoryIsNotFollowed(t *testing.T) {
 	}
 }
 
+// Promises: fork-3.
 func TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))

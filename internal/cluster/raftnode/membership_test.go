@@ -56,6 +56,7 @@ func (r *rig) expectReportOnlyAfterAMarker() {
 	must(r.t, r.Store.AwaitMarker(r.t.Context(), 2))
 }
 
+// Promises: member-5.
 func TestAChangeThatALaterLeaderCommitsGetsAMarkerBeforeAnyWrite(t *testing.T) {
 	r := newRig(t)
 	r.inheritChange(1)
@@ -102,6 +103,7 @@ func TestNoChangePassesForTheMarkerOfOneThatWasGivenUp(t *testing.T) {
 	}
 }
 
+// Promises: member-5.
 func TestAMarkerThatAFailedHandOverDroppedIsAppendedAfterIt(t *testing.T) {
 	r := newRig(t)
 	outcome := r.beginRemoval(t.Context(), 3)

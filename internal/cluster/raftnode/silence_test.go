@@ -31,6 +31,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 	})
 }
 
+// Promises: slow-5.
 func TestALeaderIsGivenUpOnlyIfNothingOfItLiesUnread(t *testing.T) {
 	r := newRig(t)
 	close(r.joined)

@@ -17,6 +17,7 @@ func TestAVoterTellsItsPeersOfItsTimedWait(t *testing.T) {
 	})
 }
 
+// Promises: disk-5.
 func TestOneSyncIsEnoughOnlyWhereADiskMustBeProven(t *testing.T) {
 	for name, c := range map[string]struct {
 		arrange func(r *rig)

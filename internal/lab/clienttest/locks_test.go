@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// Promises: lock-1.
 func TestCurlTakesALock(t *testing.T) {
 	t.Parallel()
 	s := startSwap(t)
@@ -49,6 +50,7 @@ type contest struct {
 	turns   [5]atomic.Int32 // by replica
 }
 
+// Promises: lock-1.
 func TestLockAndElectionHaveOneHolderThroughASwapAndALeadersDeath(t *testing.T) {
 	t.Parallel()
 	s := startSwap(t)

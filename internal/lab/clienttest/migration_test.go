@@ -146,6 +146,8 @@ func (l *kubeLoad) goOn() {
 }
 
 // These are the steps of docs/operate/moving-from-etcd.md, there and back.
+//
+// Promises: move-4.
 func TestKubernetesUnderLoadMigratesAndGoesBackWithoutARelist(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)

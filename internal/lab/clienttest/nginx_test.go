@@ -72,6 +72,7 @@ func behindNginx(t *testing.T, c *cluster.Cluster) *grpc.ClientConn {
 	return conn
 }
 
+// Promises: trouble-4.
 func TestRefusedCallHarmsNoOtherBehindNginx(t *testing.T) {
 	t.Parallel()
 	conn := behindNginx(t, clustertest.Start(t, cluster.Options{Size: 3}))

@@ -94,6 +94,7 @@ func (d *database) awaitRows(want int) {
 	}))
 }
 
+// Promises: lock-6.
 func TestPatroni(t *testing.T) {
 	t.Parallel()
 	s := startSwap(t)

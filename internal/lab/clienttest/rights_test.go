@@ -73,6 +73,7 @@ func (g guarded) watchWith(interpreter ...string) *background {
 	return script
 }
 
+// Promises: watch-12.
 func TestPythonHearsThatItsWatchLostItsPermission(t *testing.T) {
 	g := startGuarded(t)
 	python := g.watchWith("/usr/bin/python3", "-u", "testdata/rights.py")
@@ -82,6 +83,7 @@ func TestPythonHearsThatItsWatchLostItsPermission(t *testing.T) {
 	python.await("error lost")
 }
 
+// Promises: watch-12.
 func TestNodeHearsThatItsWatchLostItsPermission(t *testing.T) {
 	g := startGuarded(t)
 	node := g.watchWith("node", "testdata/rights.js")

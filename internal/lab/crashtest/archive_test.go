@@ -29,6 +29,8 @@ func archivePoints() []point {
 }
 
 // The victim is a read replica, whose data directory and archive share a disk.
+//
+// Promises: restore-11.
 func TestCrashPointsOfAnArchive(t *testing.T) {
 	t.Parallel()
 	for i, p := range archivePoints() {

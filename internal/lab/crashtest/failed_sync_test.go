@@ -10,6 +10,8 @@ import (
 
 // After a failed sync, a restart reads from the kernel's cache what the disk never
 // got. The power then goes in the first commit that builds on it.
+//
+// Promises: disk-10.
 func TestFailedSyncThenRestartThenPowerCutLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, failure := range []fault.Rule{

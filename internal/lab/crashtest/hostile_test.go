@@ -40,6 +40,7 @@ func (r *rig) wantNoAcknowledgement() {
 	}
 }
 
+// Promises: trouble-1.
 func TestFullLogRefusesWritesAndGoesOn(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
@@ -52,6 +53,8 @@ func TestFullLogRefusesWritesAndGoesOn(t *testing.T) {
 
 // The replica may stop, as it does at a failed flush. Starting it while the disk
 // is still full must do no harm, and it must recover once there is room.
+//
+// Promises: trouble-1.
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	plans := map[string]fault.Plan{"log.write": {Full: true}, "flush.commit": always("flush.commit", fault.NoSpace)}
@@ -93,6 +96,7 @@ func TestFullDiskDuringStagingOnlyDelaysTheInstall(t *testing.T) {
 	}
 }
 
+// Promises: trouble-1.
 func TestNoTransferStartsWithoutRoom(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
@@ -143,6 +147,7 @@ func (r *rig) wantFreshRead() {
 	})
 }
 
+// Promises: slow-1.
 func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
@@ -160,6 +165,7 @@ func TestLeaderWithAStalledDiskHandsOver(t *testing.T) {
 	r.heal(r.memberOnDisk())
 }
 
+// Promises: slow-2.
 func TestFollowerWithABadDiskHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	slow := fault.Plan{Rules: []fault.Rule{{Step: "*", Action: fault.Slow, Delay: 100 * time.Millisecond}}}
@@ -179,6 +185,7 @@ func TestFollowerWithABadDiskHoldsNothingUp(t *testing.T) {
 	}
 }
 
+// Promises: trouble-7.
 func TestSecondProcessIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
@@ -197,6 +204,8 @@ func TestSecondProcessIsRefused(t *testing.T) {
 
 // No write is acknowledged while only a minority can sync it, whether or not the
 // leader is in that minority.
+//
+// Promises: write-1.
 func TestMinorityCannotAcknowledge(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ voters, firstStalled int }{{1, 0}, {3, 0}, {3, 1}, {5, 0}, {5, 1}} {
@@ -224,6 +233,8 @@ func (r *rig) setAll(plan fault.Plan) {
 // Syncs are slow, so one that an acknowledgement had not waited for would still
 // be running at the cut. Then only a majority comes back, without the leader.
 // The counters stay, so one that ran ahead of its log would cost that majority a disk.
+//
+// Promises: write-1.
 func TestPowerCutAtAcknowledgement(t *testing.T) {
 	t.Parallel()
 	for _, voters := range []int{1, 3, 5} {

@@ -14,6 +14,8 @@ import (
 )
 
 // Writes would fill the leader's overlay and stop its applier, and the hand-over takes as long as the TTL.
+//
+// Promises: lease-4.
 func TestLeaseOfTwoSecondsOutlivesALeaderWhoseFlusherHangs(t *testing.T) {
 	// etcd's Go client renews after a third of the TTL, and gives the lease up at its end.
 	const ttl, longestWait = 2, 1300 * time.Millisecond

@@ -19,6 +19,8 @@ import (
 
 // Two of three voters save a write, and lose power before its mark is durable. One of them then
 // loses the batch too, which its log cannot show. With the third it makes a majority that lacks the write.
+//
+// Promises: disk-5.
 func TestWriteSurvivesTheLossOfAnUnmarkedBatch(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)

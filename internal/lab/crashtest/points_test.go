@@ -30,6 +30,7 @@ var blows = []blow{
 	{"error after", fault.IOError, true, nil},
 }
 
+// Promises: swap-3.
 func TestCrashPoints(t *testing.T) {
 	t.Parallel()
 	for _, s := range scenarios() {

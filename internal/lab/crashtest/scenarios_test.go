@@ -240,6 +240,8 @@ func applySlowly(r *rig) func() {
 }
 
 // It acknowledges every entry in time, so raft never offers it a file.
+//
+// Promises: swap-8.
 func TestASlowApplierIsOvertakenByFiles(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)

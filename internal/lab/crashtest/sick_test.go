@@ -81,6 +81,8 @@ func (r *rig) term(n *cluster.Node) uint64 {
 }
 
 // Nothing commits until the third voter has a file, so the hung one never falls behind.
+//
+// Promises: slow-2.
 func TestHungFollowerIsNoDonor(t *testing.T) {
 	t.Parallel()
 	for name, head := range map[string]time.Duration{"long hung": 3 * time.Second, "hung as the fetch begins": 0} {
@@ -103,6 +105,7 @@ func TestHungFollowerIsNoDonor(t *testing.T) {
 	}
 }
 
+// Promises: slow-1.
 func TestLeaderWithOneHungPartHandsOver(t *testing.T) {
 	t.Parallel()
 	for part, plan := range hangs {
@@ -125,6 +128,8 @@ func TestLeaderWithOneHungPartHandsOver(t *testing.T) {
 }
 
 // A leader that gave way now would leave no leader, and so stop the reads too.
+//
+// Promises: slow-1.
 func TestHungLeaderStaysIfNoOtherCouldBeElected(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)
@@ -141,6 +146,7 @@ func TestHungLeaderStaysIfNoOtherCouldBeElected(t *testing.T) {
 	}
 }
 
+// Promises: slow-3.
 func TestReadReplicaLeavesAStalledVoter(t *testing.T) {
 	t.Parallel()
 	for part, plan := range hangs {
@@ -169,6 +175,8 @@ func TestReadReplicaLeavesAStalledVoter(t *testing.T) {
 }
 
 // Of the voters only the former leader is spared no longer, so it is the likeliest new upstream.
+//
+// Promises: slow-3.
 func TestNoReadReplicaMovesToALeaderThatResignedForItsDisk(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
@@ -191,6 +199,7 @@ func TestNoReadReplicaMovesToALeaderThatResignedForItsDisk(t *testing.T) {
 	r.converge()
 }
 
+// Promises: slow-3.
 func TestReadReplicaLeavesAStalledReadReplica(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
@@ -209,6 +218,7 @@ func TestReadReplicaLeavesAStalledReadReplica(t *testing.T) {
 	r.converge()
 }
 
+// Promises: slow-4.
 func TestSlowDisksElectAndCommit(t *testing.T) {
 	t.Parallel()
 	const slow, slower = 1200 * time.Millisecond, 2300 * time.Millisecond
@@ -235,6 +245,7 @@ func TestSlowDisksElectAndCommit(t *testing.T) {
 	}
 }
 
+// Promises: slow-4.
 func TestEvenlySlowDisksMakeNobodyUnfit(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3)

@@ -47,6 +47,8 @@ func (r *rig) checkStepsAreKnown() {
 
 // TestEveryStepIsAttacked finds the steps in the server's source, so that it
 // also sees those that no test reaches.
+//
+// Promises: swap-3.
 func TestEveryStepIsAttacked(t *testing.T) {
 	t.Parallel()
 	packages := serverPackages(t)

@@ -166,6 +166,7 @@ func askGateway(ctx context.Context, url, line string) string {
 	return lostCode.ReplaceAllString(record, "$1$2")
 }
 
+// Promises: lock-5.
 func TestGatewayAnswersAsEtcds(t *testing.T) {
 	t.Parallel()
 	theirs, ours := playGateway(t, []string{"etcd"}), playGateway(t, nil)

@@ -164,6 +164,7 @@ func (m *move) requireEtcdGoesOn() {
 	m.ok(ours.Delete(m.ctx, "went on"))
 }
 
+// Promises: move-3.
 func TestACutThatFailsLiftsItsFence(t *testing.T) {
 	m, between := newInterceptedMove(t, 3)
 	m.check(m.run(false, "cannot tell whether etcd has other clients", "cut")) // the interceptor has no metrics
@@ -219,6 +220,7 @@ func TestACutThatFailsLiftsItsFence(t *testing.T) {
 	m.ok(m.client(m.ours).RoleGet(m.ctx, "late"))
 }
 
+// Promises: move-3.
 func TestLateCallsOfAFailedCutDoNoHarm(t *testing.T) {
 	m, between := newInterceptedMove(t, 1)
 	raise := between.hold(isAlarm(pb.AlarmRequest_ACTIVATE))

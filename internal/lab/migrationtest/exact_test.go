@@ -22,8 +22,13 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+// Promises: move-1.
 func TestEverythingMovesFromEtcd35AndBack(t *testing.T) { testEverythingMoves(t, "-3.5") }
+
+// Promises: move-1.
 func TestEverythingMovesFromEtcd36AndBack(t *testing.T) { testEverythingMoves(t, "-3.6") }
+
+// Promises: move-1.
 func TestEverythingMovesFromEtcd37AndBack(t *testing.T) { testEverythingMoves(t, "") }
 
 func testEverythingMoves(t *testing.T, version string) {

@@ -25,6 +25,7 @@ import (
 	"github.com/swapline/swapline/internal/migrate"
 )
 
+// Promises: move-2.
 func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 	load := torture.Load{Seed: 1, Rate: 400, Ballast: 2 << 20, BallastRate: 50}
 	m := newMove(t, cluster.Options{Size: 3})
@@ -87,6 +88,7 @@ func (m *move) requireEtcdGoesOnWithout(paused *cluster.Node) {
 	})
 }
 
+// Promises: move-2.
 func TestACopyResumesThoughEtcdHasCompactedMeanwhile(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1})
 	old := m.client(m.etcd)
@@ -220,6 +222,8 @@ func TestAuthenticationThatCannotBeCopiedLetsNobodyThrough(t *testing.T) {
 }
 
 // An etcd that is restored from a backup can keep its ID, and use its revisions again.
+//
+// Promises: move-3.
 func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1})
 	m.ok(m.client(m.etcd).Put(m.ctx, "key", "one"))

@@ -8,6 +8,8 @@ import (
 )
 
 // It can dial the two new disks, but knows their addresses by the old disks' IDs.
+//
+// Promises: member-1.
 func TestVoterThatMissedTwoHealingsAndCannotBeDialledResumesWithThem(t *testing.T) {
 	s := start(t, 5)
 	absent, healed := s.Node(4), []*node{s.Node(0), s.Node(1)}

@@ -7,6 +7,8 @@ import (
 )
 
 // The wrong voter's log goes further than that of the right one, and the third disk is lost.
+//
+// Promises: restore-3.
 func TestDisksThatWereInDisputeAreNotRanked(t *testing.T) {
 	s := start(t, 3, auditOften)
 	right, wrong, lost := s.Node(0), s.Node(1), s.Node(2)

@@ -38,6 +38,7 @@ func (s *stage) awaitClaim(voters []*node, reader *node) {
 	s.Heal()
 }
 
+// Promises: restore-3.
 func TestFoundersDoNotGoOnWithoutTheWritesOfAnAcceptedReadReplica(t *testing.T) {
 	s := start(t, 3)
 	voters, reader := s.loseMajorityBesideAReadReplica()
@@ -72,6 +73,7 @@ func TestAcceptedReadReplicaThatIsNotAheadHoldsUpNoFounding(t *testing.T) {
 	s.expect("late", "yes", s.Nodes()...)
 }
 
+// Promises: restore-3.
 func TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas(t *testing.T) {
 	s := start(t, 3)
 	voters, reader := s.loseMajorityBesideAReadReplica()

@@ -14,6 +14,8 @@ import (
 )
 
 // A sole voter is reverted and goes on. Its directory then gets a disk of each history.
+//
+// Promises: restore-3.
 func TestAcceptRanksNoTwoSidesOfARollbackInOneDirectory(t *testing.T) {
 	s := start(t, 1)
 	n, disks := s.Node(0), map[string]string{}

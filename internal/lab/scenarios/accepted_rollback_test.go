@@ -7,6 +7,8 @@ import (
 )
 
 // Two voters are reverted together, and go on while the third is down. Each history has a write that the other lacks.
+//
+// Promises: restore-3.
 func TestAcceptedDisksFromBothSidesOfARollbackFoundNothing(t *testing.T) {
 	s := start(t, 3)
 	reverted, witness := s.Nodes()[:2], s.Node(2)

@@ -43,6 +43,7 @@ func (s *stage) allServe(nodes ...*node) {
 	}
 }
 
+// Promises: member-1.
 func TestEveryMemberIsUpdatedAndThenRestarted(t *testing.T) {
 	s := start(t, 3)
 	urls := map[*node]string{}
@@ -62,6 +63,7 @@ func TestEveryMemberIsUpdatedAndThenRestarted(t *testing.T) {
 	}
 }
 
+// Promises: member-1.
 func TestMistypedUpdateInAClusterOfTwoIsUndone(t *testing.T) {
 	s := start(t, 2)
 	n := s.Node(1)
@@ -71,6 +73,7 @@ func TestMistypedUpdateInAClusterOfTwoIsUndone(t *testing.T) {
 	s.allServe(s.Nodes()...)
 }
 
+// Promises: member-1.
 func TestVoterThatMissedAMoveFindsTheLeader(t *testing.T) {
 	s := start(t, 3)
 	away, moved, third := s.Node(0), s.Node(1), s.Node(2)
@@ -86,6 +89,8 @@ func TestVoterThatMissedAMoveFindsTheLeader(t *testing.T) {
 }
 
 // Neither of the two can dial the other at any address that it was given.
+//
+// Promises: member-1.
 func TestVotersOnUnlistedAddressesLearnOfEachOther(t *testing.T) {
 	s := start(t, 3)
 	for _, n := range s.Nodes()[1:] {
@@ -98,6 +103,7 @@ func TestVotersOnUnlistedAddressesLearnOfEachOther(t *testing.T) {
 	s.allServe(s.Nodes()[1:]...)
 }
 
+// Promises: member-1.
 func TestVoterThatCannotBeDialledFollowsLeadsAndDonates(t *testing.T) {
 	for name, secure := range map[string]bool{"plain": false, "TLS": true} {
 		t.Run(name, func(t *testing.T) {

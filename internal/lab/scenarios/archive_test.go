@@ -110,6 +110,7 @@ func (a archiving) refused(want string, flags ...string) {
 
 func until(revision int64) string { return fmt.Sprint("--until=", revision) }
 
+// Promises: restore-10.
 func TestArchiveRestoresAnyPointThroughCrashesAndAFailover(t *testing.T) {
 	a := startArchiving(t, 3, nil, shortLog...)
 	leader, followers := a.roles()
@@ -145,6 +146,7 @@ func TestArchiveRestoresAnyPointThroughCrashesAndAFailover(t *testing.T) {
 	a.refused("neither a revision nor a time", "--until=")
 }
 
+// Promises: restore-10.
 func TestArchiveSaysWhereASwapLeftAGap(t *testing.T) {
 	a := startArchiving(t, 1, shortLog)
 	before := a.put(a.Node(0), "saved", "before")
@@ -284,6 +286,8 @@ func TestArchiveRestoresToEitherSideOfALargeDeletion(t *testing.T) {
 }
 
 // The voter comes to have other entries at all of the archive's indexes, and more.
+//
+// Promises: restore-12.
 func TestArchiveBeginsANewEraAfterARollback(t *testing.T) {
 	t.Run("the next entries are in the voter's log", func(t *testing.T) {
 		archiveThroughARollback(t, func(_ archiving, write func()) { write() })
@@ -375,6 +379,7 @@ func TestACopyWithoutTheLastFileOfALostClusterIsRefused(t *testing.T) {
 	a.refused("lacks its newest files")
 }
 
+// Promises: restore-13.
 func TestFailedRestoreOfAnArchiveFoundsNothing(t *testing.T) {
 	a := startArchiving(t, 1, nil)
 	a.eventually("the status shows the lag", func() error {

@@ -117,6 +117,7 @@ func (s *stage) wrongAnswer(n *node) (fault error) {
 	return fault
 }
 
+// Promises: audit-4.
 func TestDiskThatHealsInADisputeChoosesNoSide(t *testing.T) {
 	s, right := startDisputeWithACopy(t)
 	s.loseLog(right)
@@ -151,6 +152,7 @@ func TestConcessionThatWasNotNeededEndsWithItsDispute(t *testing.T) {
 	s.awaitNoConcession(right)
 }
 
+// Promises: audit-4.
 func TestRightVoterThatLosesItsDirectoryInADisputeChoosesNoSide(t *testing.T) {
 	s, right := startDisputeWithACopy(t)
 	s.must(right.Wipe())
@@ -172,6 +174,8 @@ func TestDiskThatHealsInADisputeGetsALaggardNoFile(t *testing.T) {
 }
 
 // The third voter knows nothing of the dispute, and is handed the lead for that reason.
+//
+// Promises: audit-4.
 func TestVoterThatReturnsToADisputeLetsNoHealingDiskEndIt(t *testing.T) {
 	s, right, wrong, down, id := startDisputeWithOneDown(t)
 	s.loseLog(right)

@@ -49,6 +49,7 @@ func (s *stage) disputeAndForget(right, wrong *node, meanwhile func()) {
 	s.expect("key", "right", right)
 }
 
+// Promises: audit-4.
 func TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer(t *testing.T) {
 	s, right, wrong, reader := startPairWithAReader(t)
 	s.tamper(reader, "key", "wrong")
@@ -59,6 +60,7 @@ func TestReadReplicaThatWasAwayForADisputeGivesNoWrongAnswer(t *testing.T) {
 	s.expect("key", "right", reader)
 }
 
+// Promises: audit-4.
 func TestReadReplicaThatMissedTheAuditAfterADisputeResumes(t *testing.T) {
 	s, right, wrong, reader := startPairWithAReader(t)
 	s.disputeAndForget(right, wrong, func() {
@@ -97,6 +99,8 @@ func TestVotersPassOnThatThereWasADispute(t *testing.T) {
 }
 
 // It would otherwise answer from its old file whenever a peer is too slow to answer for it.
+//
+// Promises: audit-4.
 func TestReadReplicaThatWasCutOffForADisputeAnswersNothingWhileItFetchesAFile(t *testing.T) {
 	s := start(t, 2, wholeFiles...)
 	right, wrong := s.Node(0), s.Node(1)

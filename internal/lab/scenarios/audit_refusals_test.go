@@ -65,6 +65,7 @@ func TestWatchesAndKeepAlivesAreToldOfADispute(t *testing.T) {
 	}
 }
 
+// Promises: audit-4.
 func TestReadReplicasAnswerNothingFromADisputeUntilTheyAreAudited(t *testing.T) {
 	s := start(t, 2)
 	right, wrong := s.Node(0), s.Node(1)

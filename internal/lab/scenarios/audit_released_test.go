@@ -20,6 +20,8 @@ import (
 )
 
 // The first release kept no record of the files that it took, so two of its disks that agree may be one and its copy.
+//
+// Promises: audit-2.
 func TestDisksOfTheFirstReleaseOutvoteNobodyUntilAnAuditHasConfirmedThem(t *testing.T) {
 	m := startBuild(t, clustertest.FirstRelease(t), 3)
 	right, alike := m.Node(0), m.Nodes()[1:]
@@ -38,6 +40,7 @@ func TestDisksOfTheFirstReleaseOutvoteNobodyUntilAnAuditHasConfirmedThem(t *test
 	m.keepTheirDisks(right)
 }
 
+// Promises: audit-5.
 func TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	upgraded, old := m.Node(0), m.Nodes()[1:]
@@ -66,6 +69,7 @@ func TestReplicaThatDiffersAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
 	m.disputed(upgraded)
 }
 
+// Promises: audit-5.
 func TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	old, upgraded := m.Node(0), m.Nodes()[1:]
@@ -80,6 +84,8 @@ func TestReplicaOfAnEarlierReleaseThatDiffersGivesNoWrongAnswer(t *testing.T) {
 }
 
 // Such a read replica may be a copy of that voter, or share its bug.
+//
+// Promises: audit-6.
 func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	upgraded := m.Node(0)
@@ -99,6 +105,8 @@ func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *t
 }
 
 // The voters have restarted, so they have no verdict to pass on until the leader's next audit.
+//
+// Promises: audit-6.
 func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.T) {
 	for name, upgraded := range map[string]bool{"under the third release": false, "out of that voter's reach": true} {
 		t.Run(name, func(t *testing.T) {
@@ -134,6 +142,7 @@ func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.
 	}
 }
 
+// Promises: audit-5.
 func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *testing.T) {
 	m := startReleased(t, 3)
 	upgraded := m.Node(0)
@@ -157,6 +166,7 @@ func TestRunningReadReplicasAreAuditedThoughAVoterDiffersAmongMixedBuilds(t *tes
 	m.keepTheirDisks(m.Nodes()...)
 }
 
+// Promises: audit-5.
 func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
 	m := startReleased(t, 3)
 	wrong := m.Node(1)
@@ -170,6 +180,8 @@ func TestWrongVoterAndItsCopyAmongMixedBuildsGiveNoWrongAnswer(t *testing.T) {
 }
 
 // A difference stops an upgraded replica, so every kind of state must hash as it did.
+//
+// Promises: audit-5.
 func TestBuildsHashAlike(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	upgraded, old := m.Node(0), m.Node(1)

@@ -13,6 +13,8 @@ import (
 )
 
 // Two voters have no majority without the wrong one, so emptying its disk is no way out.
+//
+// Promises: audit-3.
 func TestDisputeIsSettledByRemovingTheWrongVoter(t *testing.T) {
 	s := start(t, 2, auditOften)
 	right, wrong := s.Node(0), s.Node(1)
@@ -74,6 +76,8 @@ func startDisputeWithALaggard(t *testing.T) (s *stage, right, wrong *node) {
 }
 
 // The emptied voter's replacement needs the laggard's log, which needs a file from the one in dispute.
+//
+// Promises: audit-3.
 func TestDisputeIsSettledByEmptyingADiskWhileTheThirdVoterNeedsAFile(t *testing.T) {
 	s, _, wrong := startDisputeWithALaggard(t)
 	s.concede(wrong)

@@ -62,6 +62,7 @@ func (s *stage) keepTheirDisks(nodes ...*node) {
 	})
 }
 
+// Promises: audit-1.
 func TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped(t *testing.T) {
 	s := start(t, 3, auditOften)
 	witness := s.Node(0)
@@ -96,6 +97,7 @@ func TestOutvotedReplicaIsReplacedItsDiskKeptAndNobodyStopped(t *testing.T) {
 	}
 }
 
+// Promises: audit-2.
 func TestCopyOfAWrongFileDoesNotOutvoteTheRightOne(t *testing.T) {
 	s, right := startDisputeWithACopy(t)
 	wrong := s.Node(1)
@@ -108,6 +110,7 @@ func TestCopyOfAWrongFileDoesNotOutvoteTheRightOne(t *testing.T) {
 	}
 }
 
+// Promises: audit-7.
 func TestTwoThatDifferSaySoWhileTheThirdIsDown(t *testing.T) {
 	s, right, wrong, down, _ := startDisputeWithOneDown(t)
 	for _, n := range []*node{right, wrong} {

@@ -48,6 +48,8 @@ func (s *stage) stored(n *node, key string) string {
 }
 
 // Neither of the two can know that it is the right one.
+//
+// Promises: audit-3.
 func TestReplicaThatDiffersWithoutAVerdictGivesNoWrongAnswer(t *testing.T) {
 	s := start(t, 3, auditOften)
 	right, wrong, down := s.Node(0), s.Node(1), s.Node(2)
@@ -83,6 +85,8 @@ func TestReplicaThatDiffersWithoutAVerdictGivesNoWrongAnswer(t *testing.T) {
 }
 
 // Two voters agree, but one has a copy of the other's file.
+//
+// Promises: audit-3.
 func TestDisputeEndsNoLeaseAndIsSettledByEmptyingADisk(t *testing.T) {
 	s := start(t, 3)
 	right, copied, wrong := s.Node(0), s.Node(1), s.Node(2)

@@ -25,6 +25,8 @@ func (s *stage) bareFile(disk datadir.Disk) string {
 }
 
 // The last write is only in the log, unless the flusher happened to run before the kill.
+//
+// Promises: restore-5.
 func TestFileCopiedWithoutItsLogRestoresOnlyIfItHasEveryWrite(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -48,6 +50,8 @@ func TestFileCopiedWithoutItsLogRestoresOnlyIfItHasEveryWrite(t *testing.T) {
 }
 
 // The file is put back as it was before the last write, which its log still has.
+//
+// Promises: restore-5.
 func TestFileInItsDirectoryIsNotRestoredWithoutTheRestOfItsLog(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)

@@ -85,6 +85,7 @@ func (s *stage) during(n *node, txn *pb.TxnRequest, meanwhile func() error) erro
 	return errors.Join(meanwhile(), <-ended)
 }
 
+// Promises: size-5.
 func TestReadsGoOnWhateverComesWithALongCommand(t *testing.T) {
 	const takes = 3 * longestReadGap
 	s, leader, followers := startCrowded(t, 100_000)
@@ -122,6 +123,7 @@ func TestReadsGoOnWhateverComesWithALongCommand(t *testing.T) {
 	s.converged(s.Nodes()...)
 }
 
+// Promises: lease-8.
 func TestNoLeaseIsLostToWhatIsSentDuringALongCommand(t *testing.T) {
 	const ttl = 3
 	s, leader, followers := startCrowded(t, 100_000)
@@ -157,6 +159,8 @@ func (s *stage) awaitLongCommand(n *node) {
 }
 
 // A client may match answers to requests by their place.
+//
+// Promises: lease-7.
 func TestKeepAlivesAreAnsweredInOrderBehindAHugeExpiry(t *testing.T) {
 	want := []leaseAnswer{{crowdLease, 0}, {bystanderLease, 600}, {crowdLease, 0}, {bystanderLease, 600}}
 	for client, headers := range map[string][]string{"Go": {rpctypes.MetadataClientAPIVersionKey, version.APIVersion}, "other": nil} {
@@ -207,6 +211,7 @@ func TestKeepAliveForAnEndedLeaseIsNotBelowWhatItsReplicaHasShown(t *testing.T) 
 	}))
 }
 
+// Promises: lease-8.
 func TestLeaderDiesInsideALongCommandWhileAChangeOfMembersWaits(t *testing.T) {
 	const ttl = 3
 	s, leader, followers := startCrowded(t, 100_000)

@@ -17,11 +17,15 @@ import (
 )
 
 // A server that numbers all its runs alike stands in for the memory.
+//
+// Promises: member-6.
 func TestCloneOfARunningVoterWithItsMemoryIsTurnedAway(t *testing.T) {
 	startWith(t, 3, trouble.SameBoot).turnAwayAClone()
 }
 
 // The others have read its founding, and their disks are slow to record it.
+//
+// Promises: join-2.
 func TestDecidingFounderThatIsWipedAtOnceFoundsNoSecondCluster(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}})
 	decider := s.Node(0)

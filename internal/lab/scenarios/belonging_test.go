@@ -62,6 +62,7 @@ func (s *stage) removeID(through *node, id uint64) {
 	})
 }
 
+// Promises: restore-1.
 func TestRestoredVotersFoundOnlyWithFoundersThatSomebodyListed(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "yes")
@@ -80,6 +81,7 @@ func TestRestoredVotersFoundOnlyWithFoundersThatSomebodyListed(t *testing.T) {
 	s.allServe(s.Nodes()...)
 }
 
+// Promises: restore-1.
 func TestAcceptedDisksThatAreAllEmptyFoundNothing(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3})
 	for _, n := range s.Nodes() {
@@ -93,6 +95,8 @@ func TestAcceptedDisksThatAreAllEmptyFoundNothing(t *testing.T) {
 }
 
 // The store still lists a member whose address has gone to a replica of another.
+//
+// Promises: join-7.
 func TestBlankDiskJoinsOnlyTheClusterThatItsSettingsDescribe(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "yes")
@@ -128,6 +132,8 @@ func TestAddedMemberNeedsNoListAndNoToken(t *testing.T) {
 }
 
 // No member calls a removed founder, so only what it has seen for itself can hold it back.
+//
+// Promises: join-2.
 func TestRemovedFounderThatHasMetItsClusterFoundsNothing(t *testing.T) {
 	s := start(t, 2)
 	last, removed := s.Node(0), s.Node(1)
@@ -142,6 +148,8 @@ func TestRemovedFounderThatHasMetItsClusterFoundsNothing(t *testing.T) {
 }
 
 // The survivor no longer lists one of the founders, and must tell that one too.
+//
+// Promises: join-3.
 func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
 	s := start(t, 2)
 	founders, survivor := s.Nodes(), s.nextNode()
@@ -173,6 +181,7 @@ func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
 	s.expect("between", "yes", founders...)
 }
 
+// Promises: join-3.
 func TestOldDiskStopsNoClusterThatItIsNotASurvivorOf(t *testing.T) {
 	s := start(t, 2)
 	founders, old := s.Nodes(), s.nextNode()
@@ -226,6 +235,7 @@ func (s *stage) startFromImage(n *node, identity []byte) {
 	s.run(n)
 }
 
+// Promises: member-6.
 func TestBlankDisksFromOneImageFoundAndHealUnderIDsOfTheirOwn(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3})
 	first := s.Node(0)
@@ -241,6 +251,7 @@ func TestBlankDisksFromOneImageFoundAndHealUnderIDsOfTheirOwn(t *testing.T) {
 	}
 }
 
+// Promises: member-8.
 func TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)
@@ -265,6 +276,7 @@ func TestReadReplicaKeepsToItsFileBesideAClusterThatWasFoundedEmpty(t *testing.T
 	s.allServe(voter, reader)
 }
 
+// Promises: member-8.
 func TestReadReplicaKeepsItsFileFromBeforeARestore(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)
@@ -282,6 +294,8 @@ func TestReadReplicaKeepsItsFileFromBeforeARestore(t *testing.T) {
 }
 
 // Only the file that it sets aside has the voter's address.
+//
+// Promises: member-8.
 func TestReadReplicaWhoseSeedsAreRetiredFollowsARestore(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)

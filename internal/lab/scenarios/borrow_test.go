@@ -10,6 +10,8 @@ import (
 )
 
 // Each put follows a change of users and roles that the follower's file lacks.
+//
+// Promises: watch-7.
 func TestWatchesOnAFetchingReplicaFollowChangesOfRights(t *testing.T) {
 	s := start(t, 5, wholeFiles...)
 	leader, followers := s.roles()

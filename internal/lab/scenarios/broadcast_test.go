@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// Promises: watch-8.
 func TestLargeDeletionIsHeldOnceForAllItsWatchers(t *testing.T) {
 	const keys, keyBytes, watchers = 2000, 1000, 100
 	s := start(t, 1)

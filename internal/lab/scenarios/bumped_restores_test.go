@@ -20,6 +20,8 @@ func TestBumpedRestoresRepeatNoRevision(t *testing.T) {
 }
 
 // The backup's revision is a time, so a bump of a few seconds passes the clock.
+//
+// Promises: restore-8.
 func TestBumpStartsNoClusterAheadOfTheClock(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -40,6 +42,8 @@ func TestBumpStartsNoClusterAheadOfTheClock(t *testing.T) {
 }
 
 // The backup has no trace of the cluster that started years ahead.
+//
+// Promises: restore-8.
 func TestRestoreStartsAboveWhatAReadReplicaHas(t *testing.T) {
 	s := start(t, 1)
 	n, reader := s.Node(0), s.addOutpost()

@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// Promises: read-8.
 func TestAClientThatLeaksWatchersIsRefusedAndNoOther(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 1, Env: []string{"GOMEMLIMIT=128MiB"}})
 	s.must(s.StartAll())
@@ -61,6 +62,8 @@ func TestAStopLetsAStreamedScanFinish(t *testing.T) {
 }
 
 // Once the links are back, the replica's own file and every other peer have compacted the scan's state.
+//
+// Promises: read-7.
 func TestForwardedScanGoesOnFromItsPeerAfterAShortCut(t *testing.T) {
 	f := startFetching(t, nothing, nothing)
 	want := f.list(f.leader, prefix("filler/"))

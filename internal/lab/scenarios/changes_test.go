@@ -16,6 +16,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// Promises: member-4.
 func TestRemovalJustAfterTwoOfFiveHaveDiedIsRefused(t *testing.T) {
 	s := start(t, 5)
 	leader, followers := s.roles()
@@ -30,6 +31,8 @@ func TestRemovalJustAfterTwoOfFiveHaveDiedIsRefused(t *testing.T) {
 }
 
 // The links are slow, so that news of a commit takes a while to reach the other voters.
+//
+// Promises: member-5.
 func TestHealedVoterCountsAsSoonAsItIsListed(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
@@ -63,6 +66,7 @@ func respell(host string) func(string) string {
 	return func(url string) string { return strings.Replace(url, "127.0.0.1", host, 1) }
 }
 
+// Promises: member-2.
 func TestMemberJoinsHoweverItsAddressIsSpelt(t *testing.T) {
 	for _, host := range []string{"[0:0:0:0:0:ffff:7f00:1]", "localhost"} {
 		t.Run(host, func(t *testing.T) {
@@ -92,6 +96,8 @@ func TestNewMemberThatCannotBeDialledJoinsAndAdmitsOthers(t *testing.T) {
 }
 
 // Only the holder of a member's address may take its place. A name that does not resolve yet fails in the same way.
+//
+// Promises: member-3.
 func TestBlankDiskThatCannotBeDialledIsToldSoAndTakesNoPlace(t *testing.T) {
 	s := start(t, 3)
 	n := s.Node(2)

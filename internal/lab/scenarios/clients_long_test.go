@@ -120,6 +120,8 @@ func (s *stage) stallScan(ctx context.Context, conn *grpc.ClientConn) (finish fu
 }
 
 // The live data stays at 32 MiB. Readers of one state hold one copy of it, which is within the limits.
+//
+// Promises: watch-13.
 func TestReadersThatStopReadingAreBounded(t *testing.T) {
 	s := start(t, 1, "--snapshot-count=500", "--snapshot-catchup-entries=500")
 	n := s.Node(0)
@@ -143,6 +145,8 @@ func TestReadersThatStopReadingAreBounded(t *testing.T) {
 }
 
 // The live data stays at 128 MiB, and after each round one more backup stalls on a copy of it.
+//
+// Promises: watch-13.
 func TestOldestOfManyStalledReadersAreCutOffAndSaySo(t *testing.T) {
 	s := start(t, 1, "--snapshot-count=500", "--snapshot-catchup-entries=500")
 	n := s.Node(0)
@@ -170,6 +174,7 @@ func drain[T any](receive func() (T, error)) error {
 	}
 }
 
+// Promises: trouble-3.
 func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 	s := start(t, 3)
 	for _, n := range s.Nodes() {
@@ -185,6 +190,8 @@ func TestOversizedRequestsAreRefusedAndHarmless(t *testing.T) {
 }
 
 // 6,000 writers keep 190 MiB in flight, and send again as soon as they are refused.
+//
+// Promises: trouble-3.
 func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 	s := startAlone(t, 3, "--auto-compaction-retention=1s", "--snapshot-count=5000")
 	const live, writersPerNode = 1, 2000
@@ -222,6 +229,8 @@ func TestOverloadSparesRaftAndKeepAlives(t *testing.T) {
 }
 
 // Clients take every descriptor that they can get. The replica must still rotate its log and install a file.
+//
+// Promises: trouble-5.
 func TestRunningOutOfDescriptorsKillsNothing(t *testing.T) {
 	const limit = 512
 	s := layOut(t, cluster.Options{Size: 3, Flags: shortLog, Command: []string{

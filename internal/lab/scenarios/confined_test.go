@@ -74,6 +74,7 @@ func confined(t *testing.T, how string, args ...string) []string {
 	return append([]string{self, how, clustertest.Binary(t)}, args...)
 }
 
+// Promises: trouble-6.
 func TestWhereAReplicaStartsItCanSwapDefragmentAndRestore(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"with-20-GiB-of-addresses", "without-optional-calls"} {

@@ -18,6 +18,8 @@ import (
 const patientElections = "--election-timeout=20000"
 
 // The leader still hears from its followers, but late: too late for any call to reach it.
+//
+// Promises: lease-11.
 func TestCloggedLinksEndNoLiveLease(t *testing.T) {
 	s := start(t, 3, patientElections)
 	leader, followers := s.roles()

@@ -12,10 +12,13 @@ import (
 
 // A machine that is reverted with its memory does not know that it has restarted.
 // A server that numbers all its runs alike stands in for it.
+//
+// Promises: disk-14.
 func TestVoterRevertedWithItsMemoryCannotOutvoteASavedWrite(t *testing.T) {
 	startWith(t, 5, trouble.SameBoot).forgetAWrite(rolledBack, false)
 }
 
+// Promises: disk-16.
 func TestKernelWithOrWithoutStatxKeepsTheDiskAndFindsACopy(t *testing.T) {
 	const without = "WITHOUT_STATX=1"
 	s := startWith(t, 1, trouble.SameBoot, without)
@@ -34,6 +37,7 @@ func TestKernelWithOrWithoutStatxKeepsTheDiskAndFindsACopy(t *testing.T) {
 	s.stopForAnOperator(n)
 }
 
+// Promises: disk-16.
 func TestFileSystemThatCannotExposeACopyIsRefusedForVotersOnly(t *testing.T) {
 	s := startWith(t, 1, trouble.SameBoot)
 	mount := t.TempDir()

@@ -61,6 +61,7 @@ func (s *stage) replaceByCopy(n *node) {
 	s.must(errors.Join(err, disk.RestoreCopy()))
 }
 
+// Promises: disk-18.
 func TestMovedSoleVoterExitsAndNamesTheWayBack(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -79,6 +80,7 @@ func TestMovedSoleVoterExitsAndNamesTheWayBack(t *testing.T) {
 	}
 }
 
+// Promises: disk-18.
 func TestVotersInDoubtExitOnlyOnceAllAreKnownToBe(t *testing.T) {
 	s := start(t, 3)
 	s.KillAll()
@@ -110,6 +112,8 @@ func (s *stage) editInPlace(path string, change func(content []byte)) {
 }
 
 // Each edits what the log's headers say of their files, as if the kernel had given that when they were written.
+//
+// Promises: disk-16.
 func TestRoutineChangesOfFileIdentityCauseNoDoubt(t *testing.T) {
 	t.Parallel()
 	const inodeAt, birthAt, checksumAt = 24, 32, 508
@@ -140,6 +144,7 @@ func TestRoutineChangesOfFileIdentityCauseNoDoubt(t *testing.T) {
 	}
 }
 
+// Promises: disk-12.
 func TestHealingDeletesNoFileOfAnOperators(t *testing.T) {
 	s := start(t, 3)
 	n := s.Node(0)
@@ -163,6 +168,7 @@ func TestHealingDeletesNoFileOfAnOperators(t *testing.T) {
 	s.awaitLog(n, "until an operator deletes")
 }
 
+// Promises: disk-13.
 func TestAcceptTakesTheIntactEndOfADamagedLog(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+// Promises: lease-5.
 func TestShortLeaseOutlivesTheCuttingOffOfOneOfItsEndpoints(t *testing.T) {
 	t.Run("read replica", func(t *testing.T) {
 		s := start(t, 1)
@@ -30,6 +31,8 @@ func TestShortLeaseOutlivesTheCuttingOffOfOneOfItsEndpoints(t *testing.T) {
 }
 
 // The client takes its endpoints in turn, and logs in before each stream. So the login uses up the well one's turn.
+//
+// Promises: lease-5.
 func TestClientWithAPasswordLeavesTheCutOffOneOfTwoEndpoints(t *testing.T) {
 	config := clientv3.Config{Username: "root", Password: "root"}
 	guarded := func(t *testing.T) (s *stage, cut, well *node) {

@@ -19,6 +19,7 @@ import (
 
 func liveDisk(n *node) datadir.Disk { return datadir.Disk(filepath.Join(n.DataDir, "replica")) }
 
+// Promises: disk-12.
 func TestStartDeletesNoFileThatItDidNotMake(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -72,6 +73,7 @@ func (s *stage) awaitNewID(n *node, old uint64) {
 	})
 }
 
+// Promises: disk-9.
 func TestScrubFindsALostWriteOnARunningReplica(t *testing.T) {
 	s := start(t, 3)
 	n := s.Node(0)
@@ -82,6 +84,8 @@ func TestScrubFindsALostWriteOnARunningReplica(t *testing.T) {
 }
 
 // The leader is read from the moment that its disk has lost the write, with and without a restart.
+//
+// Promises: disk-4.
 func TestLostWriteIsNeverBelieved(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {

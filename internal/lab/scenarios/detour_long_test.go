@@ -30,6 +30,8 @@ func (s *stage) renewOnce(at *node, id int64) (ttl int64, err error) {
 }
 
 // The cluster is otherwise idle, and the cut outlasts the three election timeouts that end a stream which asks for a leader.
+//
+// Promises: lease-6.
 func TestLeaseOutlivesTheLossOfItsOnlyEndpointsLinkToTheLeader(t *testing.T) {
 	for name, bothWays := range map[string]bool{"both ways": true, "towards the leader": false} {
 		t.Run(name, func(t *testing.T) {

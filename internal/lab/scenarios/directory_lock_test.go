@@ -14,6 +14,8 @@ import (
 )
 
 // The lock file is deleted as stale, or moved away with the rest by an operator who has missed that the replica runs.
+//
+// Promises: trouble-7.
 func TestRunningReplicaHoldsItsDirectoryWithoutItsLockFile(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)

@@ -77,6 +77,8 @@ func TestCopiedVoterCannotOutvoteASavedWriteAfterRestarts(t *testing.T) {
 }
 
 // Each trio has a member that missed the last write, and none may take that for a bad disk.
+//
+// Promises: write-4.
 func TestAnyThreeOfFiveResumeAlone(t *testing.T) {
 	s := start(t, 5)
 	last := "first"

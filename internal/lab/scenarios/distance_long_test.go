@@ -49,6 +49,7 @@ func (s *stage) keepWriting(n *node) (stop func()) {
 	}
 }
 
+// Promises: member-9.
 func TestDistantMemberFoundsServesAndHeals(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, TLS: true, Flags: []string{"--election-timeout=5000"}})
 	far := s.Node(2)
@@ -64,6 +65,7 @@ func TestDistantMemberFoundsServesAndHeals(t *testing.T) {
 	s.steadilyServes(far)
 }
 
+// Promises: member-9.
 func TestVotersThatAreAllDistantElectAndServe(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, TLS: true, Flags: []string{"--election-timeout=5000"}})
 	s.setRoundTrip(s.Nodes(), s.Nodes(), 500*time.Millisecond)
@@ -76,6 +78,7 @@ func TestVotersThatAreAllDistantElectAndServe(t *testing.T) {
 	}
 }
 
+// Promises: member-9.
 func TestDistantReadReplicaServes(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, TLS: true})
 	s.must(s.StartAll())

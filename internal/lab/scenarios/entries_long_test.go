@@ -50,6 +50,8 @@ func allAtOnce(ctx context.Context, count int, call func() error) error {
 }
 
 // The commands add up to 200 KB, and write 1 GiB.
+//
+// Promises: size-3.
 func TestSmallCommandsThatWriteMuchAreAppliedAndReplayedInBoundedMemory(t *testing.T) {
 	const keys, size, transactions, limit = 64, 128 << 10, 128, 512 << 20
 	s := startAlone(t, 3, "--quota-backend-bytes=268435456")
@@ -76,6 +78,8 @@ func TestSmallCommandsThatWriteMuchAreAppliedAndReplayedInBoundedMemory(t *testi
 }
 
 // Each write asks for 16 MiB back, 4 GiB in all.
+//
+// Promises: size-3.
 func TestRepliesToWritesAreBounded(t *testing.T) {
 	const keys, size, transactions, limit = 128, 128 << 10, 256, 1 << 30
 	s := newStage(t, cluster.Options{Size: 1, Env: []string{"GOMEMLIMIT=512MiB"}})
@@ -136,6 +140,7 @@ func (s *stage) putMany(n *node, count int64, put func(i int64) *pb.PutRequest) 
 	}))
 }
 
+// Promises: size-3.
 func TestLeasesThatExpireTogetherTakeBoundedMemory(t *testing.T) {
 	const leases, keys, ttl = 250, 500_000, 5
 	s, n := startSmall(t)

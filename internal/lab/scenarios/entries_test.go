@@ -28,6 +28,7 @@ func touchAll(prefix string, count int) *pb.TxnRequest {
 	return txn
 }
 
+// Promises: size-2.
 func TestForwardedCommandThatNoReplicaCouldApplyIsRefused(t *testing.T) {
 	s := start(t, 3)
 	leader, _ := s.roles()
@@ -59,6 +60,7 @@ func TestForwardedCommandThatNoReplicaCouldApplyIsRefused(t *testing.T) {
 	s.expect("after", "1", s.Nodes()...)
 }
 
+// Promises: size-3.
 func TestTransactionMayCopyOnlySoMuch(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)

@@ -29,6 +29,7 @@ func (s *stage) rotateVolumes(nodes ...*node) {
 	s.run(nodes...)
 }
 
+// Promises: member-1.
 func TestVotersResumeWithAllTheirVolumesRotated(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "yes")
@@ -39,6 +40,8 @@ func TestVotersResumeWithAllTheirVolumesRotated(t *testing.T) {
 }
 
 // Each finds itself at the other's address, and no third voter tells it more.
+//
+// Promises: member-1.
 func TestTwoVotersResumeOnEachOthersVolumes(t *testing.T) {
 	for _, voters := range []int{2, 3} {
 		t.Run(fmt.Sprint("of ", voters), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+// Promises: restore-4.
 func TestNothingStartsOnARestoreThatFailed(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -25,6 +26,8 @@ func TestNothingStartsOnARestoreThatFailed(t *testing.T) {
 }
 
 // The replica whose state is saved had lost its disk, and was waiting for a leader.
+//
+// Promises: restore-4.
 func TestBlankFileIsNotRestored(t *testing.T) {
 	s := start(t, 3)
 	n := s.Node(0)

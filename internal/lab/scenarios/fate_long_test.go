@@ -77,6 +77,7 @@ func (s *stage) replaceLeader(fail func(*stage, *node), leader, survivor *node) 
 	s.put(survivor, "after", "")
 }
 
+// Promises: write-3.
 func TestNoWriteEndsUnknownWhenTheLeaderFails(t *testing.T) {
 	t.Parallel()
 	for name, fail := range leaderFailures {
@@ -89,6 +90,7 @@ func TestNoWriteEndsUnknownWhenTheLeaderFails(t *testing.T) {
 	}
 }
 
+// Promises: write-3.
 func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
 	t.Parallel()
 	for name, fail := range leaderFailures {
@@ -107,6 +109,8 @@ func TestNoWriteOfASwappingReplicaEndsUnknownWhenTheLeaderFails(t *testing.T) {
 }
 
 // The sender never applies the entry, so a peer has to read the reply from its history.
+//
+// Promises: write-3.
 func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
 	s := start(t, 5, wholeFiles...)
 	leader, followers := s.roles()
@@ -137,6 +141,7 @@ func TestASwappingReplicaGetsALargeReplyThatItsLeaderDiedWith(t *testing.T) {
 	s.must(write.Wait())
 }
 
+// Promises: write-3.
 func TestNoWriteEndsUnknownWhenTheLeadersDiskOrApplierHangs(t *testing.T) {
 	t.Parallel()
 	for _, part := range []trouble.Name{"log.sync", "applier"} {
@@ -152,6 +157,7 @@ func TestNoWriteEndsUnknownWhenTheLeadersDiskOrApplierHangs(t *testing.T) {
 	}
 }
 
+// Promises: write-3.
 func TestNoWriteEndsUnknownWhenItsLinkBreaksAndTheLeaderStays(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
@@ -165,6 +171,7 @@ func TestNoWriteEndsUnknownWhenItsLinkBreaksAndTheLeaderStays(t *testing.T) {
 	}, followers[0])
 }
 
+// Promises: write-3.
 func TestNoWriteEndsUnknownWhenTheReplicaThatPassesItOnDies(t *testing.T) {
 	s := start(t, 3)
 	_, followers := s.roles()

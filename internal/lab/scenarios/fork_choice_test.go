@@ -10,6 +10,8 @@ import (
 )
 
 // The first voter gets its right volume back while only the members of the false history are in reach.
+//
+// Promises: fork-5.
 func TestUndoneRevertStopsOnlyTheFalseHistory(t *testing.T) {
 	s, first, early := grownStore(t)
 	sound, id := s.Others(first), s.whole(first)
@@ -40,6 +42,8 @@ func TestUndoneRevertStopsOnlyTheFalseHistory(t *testing.T) {
 }
 
 // Neither side lists an address of the other, so only the settings lead there.
+//
+// Promises: fork-5.
 func TestRevertedVoterThatWasRemovedAndGivenMembersGivesWay(t *testing.T) {
 	s, first, early := grownStore(t)
 	s.dropMember(s.Node(1), first)

@@ -84,6 +84,7 @@ func outgrowThirdRelease(t *testing.T, flags ...string) (m *mixed, first *node, 
 	return m, first, peers
 }
 
+// Promises: disk-15.
 func TestFirstVoterThatOutgrewPeersOfTheThirdReleaseGivesWay(t *testing.T) {
 	for name, flags := range bothVersions {
 		t.Run(name, func(t *testing.T) {
@@ -163,6 +164,8 @@ func TestWatchersOfAReadReplicaMissNothingInSilenceAtTheThirdVersion(t *testing.
 }
 
 // Epochs have no time at the third version.
+//
+// Promises: fork-6.
 func TestTwoMajoritiesOfUnknownAgeStandOffUntilAnOperatorChooses(t *testing.T) {
 	s := startHeld(t)
 	first, disk := s.growPictured(holdThird)

@@ -43,6 +43,7 @@ func (s *stage) awaitGivingWay(first *node) {
 	})
 }
 
+// Promises: fork-5.
 func TestVotersThatARevertedOneWasGivenStopWithIt(t *testing.T) {
 	s, first, added := regrownStore(t)
 	s.Heal()
@@ -63,6 +64,7 @@ func givenWayUnheard(t *testing.T) (s *stage, first *node, added []*node) {
 	return s, first, added
 }
 
+// Promises: fork-5.
 func TestVotersThatMissedARevertedOnesGivingWayStopOnceInReach(t *testing.T) {
 	s, first, added := givenWayUnheard(t)
 	first.Kill()

@@ -110,6 +110,8 @@ func (s *stage) nextNode() *node {
 }
 
 // Their settings name only each other, so nothing but the survivors' calls can tell them of the cluster.
+//
+// Promises: join-2.
 func TestWipedFoundersRejoinTheVotersThatTheyAdded(t *testing.T) {
 	s := start(t, 2)
 	founders := s.Nodes()
@@ -124,6 +126,7 @@ func TestWipedFoundersRejoinTheVotersThatTheyAdded(t *testing.T) {
 	s.whole(founders...)
 }
 
+// Promises: restore-6.
 func TestGrowthIsRefusedOnlyWhereFoundersWouldLoseTheMajority(t *testing.T) {
 	s := start(t, 2)
 	third := s.nextNode()
@@ -157,6 +160,8 @@ func TestLoneFounderMayAddALearnerButNotPromoteIt(t *testing.T) {
 }
 
 // etcd needs the list of voters only for the restore.
+//
+// Promises: restore-6.
 func TestRestoredVoterWithALoneFoundersSettingsIsRefused(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "yes")
@@ -178,6 +183,7 @@ func TestRestoredVoterWithALoneFoundersSettingsIsRefused(t *testing.T) {
 	s.expect("saved", "yes", alone)
 }
 
+// Promises: restore-7.
 func TestFoundersThatWereRestoredDifferentlyFoundNothing(t *testing.T) {
 	t.Parallel()
 	for name, odd := range map[string]struct {
@@ -210,6 +216,8 @@ func TestFoundersThatWereRestoredDifferentlyFoundNothing(t *testing.T) {
 }
 
 // The returning disk has the higher term, which says nothing about another cluster.
+//
+// Promises: restore-7.
 func TestDisksOfTwoClustersAreNeverRanked(t *testing.T) {
 	s := start(t, 3)
 	pair, away := s.Nodes()[:2], s.Node(2)
@@ -251,6 +259,8 @@ func TestDisksOfTwoClustersAreNeverRanked(t *testing.T) {
 }
 
 // The others were restored from before its last write.
+//
+// Promises: disk-13.
 func TestDiskIsKeptWhenItsReplicaJoinsAnotherCluster(t *testing.T) {
 	s := start(t, 3)
 	last := s.Node(2)
@@ -267,6 +277,7 @@ func TestDiskIsKeptWhenItsReplicaJoinsAnotherCluster(t *testing.T) {
 	s.kept(last, "*/log/*.log")
 }
 
+// Promises: join-2.
 func TestBlankReplicaThatWasInvitedFoundsNothingLater(t *testing.T) {
 	s := start(t, 3)
 	wiped := s.Node(0)
@@ -283,6 +294,8 @@ func TestBlankReplicaThatWasInvitedFoundsNothingLater(t *testing.T) {
 }
 
 // No storage file has been flushed since there were five, and one of the two was away for all of it.
+//
+// Promises: disk-17.
 func TestMajorityOfAShrunkClusterResumes(t *testing.T) {
 	s := start(t, 5)
 	leader, followers := s.roles()

@@ -9,6 +9,8 @@ import (
 )
 
 // Some clients resume after the revision in the last header that they saw.
+//
+// Promises: watch-1.
 func TestWatchHeadersClaimOnlyWhatWasDelivered(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)

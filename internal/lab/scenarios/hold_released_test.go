@@ -10,6 +10,8 @@ import (
 )
 
 // Whatever this build writes at the held version, on old disks or new ones, the release must be able to take over.
+//
+// Promises: upgrade-2.
 func TestHeldClusterGoesBackWholeAndIsThenFinished(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	reader, holder, leader, wiped := m.addReader(), m.Node(0), m.Node(1), m.Node(2)

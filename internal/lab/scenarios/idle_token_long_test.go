@@ -11,6 +11,8 @@ import (
 )
 
 // The token's last use starts the write, and the token clock's ticks wait behind that.
+//
+// Promises: access-12.
 func TestIdleTokenEndsDuringALongWrite(t *testing.T) {
 	const ttl = 4 * time.Second
 	w := startRenewedWrite(t, ttl)

@@ -59,6 +59,7 @@ var endings = map[string]func(context.Context, *node) error{
 	"expiry": func(context.Context, *node) error { return nil },
 }
 
+// Promises: size-4.
 func TestNoReadKeepAliveOrLoginWaitsForAJob(t *testing.T) {
 	for name, end := range endings {
 		t.Run(name, func(t *testing.T) {
@@ -167,6 +168,8 @@ func (s *stage) allOrNone(keys, before int64, nodes ...*node) (stop func()) {
 }
 
 // Distance makes the job last, so that each fault meets it.
+//
+// Promises: size-4.
 func TestNobodySeesHalfOfAJob(t *testing.T) {
 	const keys = 500_000
 	for name, end := range endings {
@@ -213,6 +216,7 @@ func TestNobodySeesHalfOfAJob(t *testing.T) {
 	}
 }
 
+// Promises: size-3.
 func TestRepliesOfAFloodOfWritesAllArrive(t *testing.T) {
 	const keys, size, writers = 64, 32 << 10, 300
 	s, leader, followers := startSmallVoters(t)

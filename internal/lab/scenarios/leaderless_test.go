@@ -18,6 +18,8 @@ import (
 )
 
 // The leader's own watchers resume elsewhere within a millisecond, in the middle of the election.
+//
+// Promises: slow-6.
 func TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader(t *testing.T) {
 	for name, stop := range map[string]func(*stage, *node){
 		"crash":   func(_ *stage, n *node) { n.Kill() },

@@ -27,6 +27,8 @@ func (s *stage) ended(n *node, id int64) error {
 }
 
 // A leader that restarted every TTL would keep this lease for ever.
+//
+// Promises: lease-13.
 func TestAbandonedLeaseEndsWhileLeadersKeepChanging(t *testing.T) {
 	s := start(t, 3)
 	const id, ttl = 1, 4
@@ -40,6 +42,7 @@ func TestAbandonedLeaseEndsWhileLeadersKeepChanging(t *testing.T) {
 	}
 }
 
+// Promises: lease-12.
 func TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway(t *testing.T) {
 	t.Parallel()
 	const id, ttl, away = 1, 600, 12
@@ -76,6 +79,7 @@ func TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway(t *testing.T) {
 	}
 }
 
+// Promises: lease-3.
 func TestOutageExpiresNoLiveLease(t *testing.T) {
 	t.Parallel()
 	const id, ttl = 1, 3
@@ -102,6 +106,8 @@ func TestOutageExpiresNoLiveLease(t *testing.T) {
 }
 
 // A leader that cannot sync still hears renewals and still has timers running.
+//
+// Promises: lease-1.
 func TestLeaderWithAStalledDiskEndsNoLiveLease(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}})
 	stalled := s.Node(0)

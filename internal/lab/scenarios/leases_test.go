@@ -53,6 +53,8 @@ func (s *stage) keepAlive(id int64, through ...*node) {
 }
 
 // A leader that wakes believes that it leads, and that every lease is overdue.
+//
+// Promises: read-1.
 func TestPausedLeaderGivesNoStaleReadAndEndsNoLiveLease(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()

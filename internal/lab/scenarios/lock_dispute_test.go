@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 )
 
+// Promises: lock-3.
 func TestLocksAndElectionsAreToldOfADispute(t *testing.T) {
 	s := start(t, 2, auditOften)
 	right, wrong := s.Node(0), s.Node(1)

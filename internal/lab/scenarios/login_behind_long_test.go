@@ -30,6 +30,8 @@ func (s *stage) logInHolder(n *node) (context.Context, error) {
 }
 
 // A holder that has restarted knows its lease and its password.
+//
+// Promises: access-12.
 func TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite(t *testing.T) {
 	s, leader, followers := startCrowded(t, 50_000)
 	long := s.longWrite(leader, 3*holderTTL)
@@ -49,6 +51,7 @@ func TestHolderWithNoLiveTokenLogsInWithinItsTTLDuringALongWrite(t *testing.T) {
 	s.must(err)
 }
 
+// Promises: access-12.
 func TestHolderWithNoLiveTokenLogsInAtAReplicaThatStartedInALongWrite(t *testing.T) {
 	s, leader, followers := startCrowded(t, 50_000)
 	long := s.longWrite(leader, 6*holderTTL) // the test does not wait for its end

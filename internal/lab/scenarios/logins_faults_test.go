@@ -16,6 +16,8 @@ import (
 
 // etcd's client logs in before it opens a new stream, and gives a lease up after one TTL without
 // an answer. The restarted replica hashes one password at a time, so all would take longer than that.
+//
+// Promises: access-11.
 func TestStockClientsWithPasswordsKeepTheirLeasesThroughARestart(t *testing.T) {
 	const machines, ttl = 250, 9
 	var restarted atomic.Bool

@@ -41,6 +41,7 @@ func TestLeaderDiesInsideALongCommandWithAChangeOfMembersAheadOfIt(t *testing.T)
 	s.converged(followers...)
 }
 
+// Promises: size-4.
 func TestTimeToLiveShowsARenewalThatWaitsBehindALongCommand(t *testing.T) {
 	const ttl = 60
 	s, leader, followers := startCrowded(t, 200_000)
@@ -74,6 +75,7 @@ func (n *newest) show(header *pb.ResponseHeader) {
 	}
 }
 
+// Promises: size-4.
 func TestNoReadLacksALongCommandThatAnyClientHasSeenUnderFaults(t *testing.T) {
 	s, leader, _ := startSmallVoters(t)
 	reader, err := s.AddReadReplica()

@@ -143,6 +143,7 @@ func (s *stage) expectCrowd(left int64, nodes ...*node) {
 	}
 }
 
+// Promises: size-4.
 func TestHugeDeletionStopsNoReadAndTakesBoundedMemory(t *testing.T) {
 	const watched = 30_000
 	s, leader, followers := startSmallVoters(t)
@@ -171,6 +172,7 @@ func TestHugeDeletionStopsNoReadAndTakesBoundedMemory(t *testing.T) {
 	s.converged(s.Nodes()...)
 }
 
+// Promises: size-4.
 func TestExpiryOfAHugeLeaseStopsNoReadAndIsReplayedInBoundedMemory(t *testing.T) {
 	s, leader, followers := startSmallVoters(t)
 	_, err := pb.NewLeaseClient(leader.Conn()).LeaseGrant(s.within(patience), &pb.LeaseGrantRequest{ID: crowdLease, TTL: 3})
@@ -196,6 +198,7 @@ func TestExpiryOfAHugeLeaseStopsNoReadAndIsReplayedInBoundedMemory(t *testing.T)
 	s.converged(s.Nodes()...)
 }
 
+// Promises: size-4.
 func TestWideComparisonsStopNoRead(t *testing.T) {
 	const keys = 200_000
 	s, leader, followers := startCrowded(t, keys)
@@ -215,6 +218,7 @@ func (s *stage) begin(call func(context.Context), nodes ...*node) {
 	}
 }
 
+// Promises: size-4.
 func TestLongCommandThatAFollowerHasShownIsInEveryLaterRead(t *testing.T) {
 	s, leader, followers := startCrowded(t, 50_000)
 	s.readAfterAFollowerHasShown(leader, followers)
@@ -241,6 +245,7 @@ func (s *stage) readAfterAFollowerHasShown(leader *node, followers []*node) {
 	s.expect("compared", "yes", leader, followers[1])
 }
 
+// Promises: size-4.
 func TestCrashOfEveryReplicaInsideAHugeDeletionLosesNothing(t *testing.T) {
 	s, leader, _ := startCrowded(t, *crowdSize)
 	kv, before := pb.NewKVClient(leader.Conn()), s.put(leader, "mark", "")

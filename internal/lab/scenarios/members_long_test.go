@@ -17,6 +17,7 @@ import (
 
 func (s *stage) members(n *node) pb.ClusterClient { return pb.NewClusterClient(n.Conn()) }
 
+// Promises: join-2.
 func TestExistingNeverFounds(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, Flags: []string{"--initial-cluster-state=existing"}})
 	s.must(s.StartAll())
@@ -70,6 +71,7 @@ func TestLearnerVotesOnlyOncePromoted(t *testing.T) {
 	s.lead(learner)
 }
 
+// Promises: trouble-8.
 func TestRemovalThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
@@ -82,6 +84,7 @@ func TestRemovalThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 	s.put(leader, "saved", "still")
 }
 
+// Promises: disk-19.
 func TestRemovedMemberCannotHealItsWayBack(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
@@ -99,6 +102,8 @@ func TestRemovedMemberCannotHealItsWayBack(t *testing.T) {
 }
 
 // A volume of another cluster, with its files' identities intact, turns up at a member's address.
+//
+// Promises: disk-19.
 func TestDiskOfAnotherClusterIsKeptOut(t *testing.T) {
 	s := start(t, 3)
 	other := &stage{Cluster: clustertest.Start(t, cluster.Options{Size: 3}), t: t}

@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// Promises: join-2.
 func TestFoundingWaitsForEveryFounder(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3})
 	s.run(s.Node(0), s.Node(1))
@@ -18,6 +19,8 @@ func TestFoundingWaitsForEveryFounder(t *testing.T) {
 }
 
 // Their flags still say "new", and together they are a majority.
+//
+// Promises: join-2.
 func TestWipedMajorityFoundsNoSecondCluster(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "yes")

@@ -112,6 +112,7 @@ func listAll(ctx context.Context, conn *grpc.ClientConn, request *pb.RangeReques
 	return err
 }
 
+// Promises: read-8.
 func TestFleetThatListsOverSlowLinksIsServedInBoundedMemory(t *testing.T) {
 	besideBystander(t, func(s *stage, n *node) func(context.Context) error {
 		const machines, keys, size, rate = 1000, 750, 4000, 512 << 10
@@ -123,6 +124,8 @@ func TestFleetThatListsOverSlowLinksIsServedInBoundedMemory(t *testing.T) {
 }
 
 // The sorted list is built whole, and is larger than a connection's share.
+//
+// Promises: read-8.
 func TestOneSlowLargeListFailsNobodyElse(t *testing.T) {
 	besideBystander(t, func(s *stage, n *node) func(context.Context) error {
 		const keys, size, rate = 1200, 256 << 10, 100 << 20
@@ -135,6 +138,7 @@ func TestOneSlowLargeListFailsNobodyElse(t *testing.T) {
 	})
 }
 
+// Promises: read-8.
 func TestTransactionsThatSwellWhenDecodedAreRefusedFirst(t *testing.T) {
 	besideBystander(t, func(s *stage, n *node) func(context.Context) error {
 		comparisons := bytes.Repeat([]byte{1<<3 | 2, 0}, 1_000_000)
@@ -190,6 +194,7 @@ func TestSlowWatchersReplayAHugeRevisionInBoundedMemory(t *testing.T) {
 	})
 }
 
+// Promises: read-8.
 func TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory(t *testing.T) {
 	besideBystander(t, func(s *stage, n *node) func(context.Context) error {
 		const readers, conns, size, rate = 2000, 200, 1 << 20, 4 << 20
@@ -212,6 +217,8 @@ func TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory(t *testing.T) {
 }
 
 // The scans add up to 3.1 GiB. They begin while the follower fetches a file, and end after it has swapped that in.
+//
+// Promises: read-7.
 func TestStreamedScansThroughASwapTakeLittleMemory(t *testing.T) {
 	const clients, keys, size, limit = 32, 1600, 64 << 10, 512 << 20
 	s := startAlone(t, 3, wholeFiles...)
@@ -261,6 +268,8 @@ func TestStreamedScansThroughASwapTakeLittleMemory(t *testing.T) {
 }
 
 // Each scan begins on a commit of its own, beside megabytes that await their flush. They once ended after a minute.
+//
+// Promises: read-7.
 func TestSteadyScansOutlastAMinuteOfWritesAndCompaction(t *testing.T) {
 	const scans, keys, size = 24, 512, 16 << 10
 	s := start(t, 1)

@@ -16,6 +16,8 @@ import (
 )
 
 // Two stores use the same names. One lists a stopped member at its namesake's address by mistake.
+//
+// Promises: join-5.
 func TestWrongAddressInAnotherStoreStopsNoCluster(t *testing.T) {
 	s := start(t, 1, defaultToken)
 	bystander := s.Node(0)
@@ -36,6 +38,8 @@ func TestWrongAddressInAnotherStoreStopsNoCluster(t *testing.T) {
 }
 
 // The founder never runs at its new address with its disk. But the empty cluster there is younger than the update.
+//
+// Promises: join-3.
 func TestFounderThatLostItsDiskInAMoveIsContested(t *testing.T) {
 	s := start(t, 1)
 	founder, survivor := s.Node(0), s.nextNode()

@@ -16,6 +16,8 @@ import (
 
 // Batches of keep-alives overlap on their way, and a leader that wakes from a pause takes them in any order.
 // So a later keep-alive can enter the log before a revocation, and an earlier one after it.
+//
+// Promises: lease-7.
 func TestStreamGivesNoTTLForALeaseThatItHasCalledGone(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()

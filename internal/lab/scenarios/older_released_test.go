@@ -31,6 +31,7 @@ func forOlderReleases(t *testing.T, size int, flags []string, story func(m *mixe
 
 const fullStopAdvice = "Stop every replica and start them all on this build"
 
+// Promises: upgrade-3.
 func TestFullStopUpgradesAnOlderRelease(t *testing.T) {
 	forOlderReleases(t, 3, append(shortLog, auditOften), func(m *mixed, refusal string) {
 		writer, behind, reader, forgotten := m.Node(0), m.Node(2), m.addReader(), m.addReader()
@@ -110,6 +111,8 @@ func TestNobodyIsServedBelowTheThirdVersion(t *testing.T) {
 }
 
 // Its settings name nobody else, and the survivors cannot invite it.
+//
+// Promises: upgrade-4.
 func TestWipedFounderFoundsNothingBesideAnOlderRelease(t *testing.T) {
 	forOlderReleases(t, 3, nil, func(m *mixed, _ string) {
 		wiped, survivors := m.Node(0), m.Nodes()[1:]
@@ -135,6 +138,7 @@ func TestWipedFounderFoundsNothingBesideAnOlderRelease(t *testing.T) {
 	})
 }
 
+// Promises: upgrade-3.
 func TestFullStopKeepsUsersAndLeases(t *testing.T) {
 	forOlderReleases(t, 3, []string{auditOften}, func(m *mixed, _ string) {
 		first := m.Node(0)

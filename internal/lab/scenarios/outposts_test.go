@@ -62,6 +62,8 @@ func (s *stage) wipe(nodes ...*node) {
 }
 
 // The founders cannot reach each other until they have heard it, so no race decides.
+//
+// Promises: join-4.
 func TestWipedFoundersThatHearAReadReplicaFoundOnlyFromData(t *testing.T) {
 	s := start(t, 3)
 	founders, reader := s.Voters(), s.addOutpost()
@@ -88,6 +90,7 @@ func TestWipedFoundersThatHearAReadReplicaFoundOnlyFromData(t *testing.T) {
 	s.expect("saved", "yes", s.Nodes()...)
 }
 
+// Promises: join-4.
 func TestEmptyClusterStopsAnsweringOnceItHearsAReadReplica(t *testing.T) {
 	s := start(t, 3, defaultToken)
 	founders, reader := s.Voters(), s.addOutpost()
@@ -108,6 +111,7 @@ func TestEmptyClusterStopsAnsweringOnceItHearsAReadReplica(t *testing.T) {
 	s.expect("between", "yes", founders...)
 }
 
+// Promises: join-4.
 func TestReadReplicaStopsNoStoreWithAnotherToken(t *testing.T) {
 	for name, tokens := range map[string][2]string{
 		"only its own has one":   {"ours", "etcd-cluster"},
@@ -126,6 +130,8 @@ func TestReadReplicaStopsNoStoreWithAnotherToken(t *testing.T) {
 }
 
 // The voter ran once without its volume, and a new read replica followed the empty store.
+//
+// Promises: join-4.
 func TestReadReplicaStopsNoStoreThatWasThereBeforeItsOwn(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)

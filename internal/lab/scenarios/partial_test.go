@@ -177,6 +177,7 @@ func TestPartialReplicaReturnsWithDeltasUnlessItsHistoryIsGoneOrItsPrefixesChang
 	}
 }
 
+// Promises: read-11.
 func TestPartialReplicasKeepEveryPromiseThroughASwapAnElectionAndTheirUpstreamsDeath(t *testing.T) {
 	s := start(t, 3, append(shortLog, auditOften)...)
 	partials := []*node{s.startPartial(torture.Prefixes(3)...), s.startPartial(torture.Prefixes(4)...)}
@@ -213,6 +214,7 @@ func TestNoWriteThroughAPartialReplicaEndsUnknownWhenTheLeaderOrItsUpstreamDies(
 	}, partial)
 }
 
+// Promises: read-11.
 func TestPartialReplicaNeverPassesForAWholeOne(t *testing.T) {
 	s := start(t, 1)
 	s.put(s.Node(0), "out/key", "x")
@@ -286,6 +288,7 @@ func TestPartialReplicaWaitsForClusterVersion4(t *testing.T) {
 	s.expect("in/key", "x", partial)
 }
 
+// Promises: read-11.
 func TestPartialReplicaGivesNoWrongAnswerAfterARollback(t *testing.T) {
 	t.Parallel()
 	for name, restarts := range map[string]int{"in the same term": 0, "in a later term": 2} {

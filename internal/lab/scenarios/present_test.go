@@ -100,6 +100,7 @@ func (f fetching) requireLogins() {
 	f.must(err)
 }
 
+// Promises: read-3.
 func TestFetchingReplicaReadsNothingOlderThanItHasShown(t *testing.T) {
 	for name, show := range map[string]func(f fetching, value string){
 		"a write": func(f fetching, value string) { f.put(f.behind, "k", value) },
@@ -131,6 +132,8 @@ func TestFetchingReplicaReadsNothingOlderThanItHasShown(t *testing.T) {
 }
 
 // The STM reads serializably, at the revision of its first read.
+//
+// Promises: read-3.
 func TestSTMWorksOnAFetchingReplica(t *testing.T) {
 	f := startFetching(t, nothing, nothing)
 	client := f.as("", f.behind)
@@ -175,6 +178,7 @@ func TestCutOffReplicaReadsSerializablyUnlessItHasShownMore(t *testing.T) {
 	f.finish()
 }
 
+// Promises: read-4.
 func TestFetchingReplicaJudgesRightsByThePresent(t *testing.T) {
 	f := startFetching(t, func(f fetching) { f.admit(f.as("", f.leader), "leaver") }, fetching.requireLogins)
 	root, ctx := f.as("root", f.behind), f.within(patience)
@@ -235,6 +239,7 @@ func maintain(ctx context.Context, client *clientv3.Client) map[string]error {
 	return errs
 }
 
+// Promises: read-4.
 func TestMaintenanceNeedsACredentialThatTheFileKnowsNothingOf(t *testing.T) {
 	for name, stop := range map[string]func(*node) error{
 		"restarted": func(n *node) error { n.Kill(); return nil },
@@ -282,6 +287,7 @@ func (s *stage) healthChecks(n *node) map[string]error {
 	return errs
 }
 
+// Promises: read-5.
 func TestOnlyAReplicaThatHasCaughtUpAndVotesIsHealthy(t *testing.T) {
 	for name, away := range map[string]func(fetching){
 		"lagging": nothing,

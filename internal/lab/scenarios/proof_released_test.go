@@ -9,6 +9,8 @@ import (
 )
 
 // Only the reverted voter runs this build. It must elect none of the old ones that lack the write, and then the one that has it.
+//
+// Promises: reboot-2.
 func TestRevertedVoterLosesNoWriteAmongVotersOfTheLastRelease(t *testing.T) {
 	m := startReleased(t, 5)
 	trio, witnesses, disk := m.saveOnThree()

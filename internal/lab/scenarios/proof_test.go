@@ -50,6 +50,7 @@ func (s *stage) reboot() {
 	}
 }
 
+// Promises: reboot-2.
 func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
 	s := start(t, 5)
 	trio, witnesses, disk := s.saveOnThree()
@@ -65,6 +66,7 @@ func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
 	s.expect("saved", "on three disks", trio...)
 }
 
+// Promises: reboot-1.
 func TestCounterExposesARevertedVolume(t *testing.T) {
 	s := start(t, 5)
 	trio, witnesses, disk := s.saveOnThree()
@@ -79,6 +81,7 @@ func TestCounterExposesARevertedVolume(t *testing.T) {
 	s.expect("saved", "on three disks", trio...)
 }
 
+// Promises: reboot-1.
 func TestCounterKeepsARevertedSoleVoterFromServing(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -93,6 +96,7 @@ func TestCounterKeepsARevertedSoleVoterFromServing(t *testing.T) {
 	s.awaitRefusal(n, "swapline accept")
 }
 
+// Promises: reboot-1.
 func TestSoleVoterThatWasRevertedOnPurposeGoesOnOnceAccepted(t *testing.T) {
 	s := start(t, 1)
 	n := s.Node(0)
@@ -120,6 +124,8 @@ func TestCheckRefusesACounterDirectoryThatAStartWould(t *testing.T) {
 }
 
 // The old leader was paused, and so is still in its term when a voter that has forgotten its successor meets it.
+//
+// Promises: reboot-2.
 func TestRevertedVoterDoesNotHelpALeaderThatItHasReplaced(t *testing.T) {
 	s := start(t, 3, "--election-timeout=2000")
 	old, followers := s.roles()
@@ -141,6 +147,7 @@ func TestRevertedVoterDoesNotHelpALeaderThatItHasReplaced(t *testing.T) {
 	s.expect("saved", "under the next leader", s.Nodes()...)
 }
 
+// Promises: write-4.
 func TestFourOfFiveResumeAloneAfterARebootAndThenAnyThree(t *testing.T) {
 	s := start(t, 5)
 	s.put(s.Node(0), "saved", "before the reboot")
@@ -162,6 +169,7 @@ func TestFourOfFiveResumeAloneAfterARebootAndThenAnyThree(t *testing.T) {
 	s.expect("saved", "before the reboot", four[1:]...)
 }
 
+// Promises: reboot-3.
 func TestRebootedVoterIsProvenByCatchingUp(t *testing.T) {
 	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()
@@ -180,6 +188,8 @@ func TestRebootedVoterIsProvenByCatchingUp(t *testing.T) {
 }
 
 // The command is given to the voter that cannot win, and holds for that one wait.
+//
+// Promises: reboot-4.
 func TestResumeLetsABareMajorityGoOnOnce(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
@@ -197,6 +207,7 @@ func TestResumeLetsABareMajorityGoOnOnce(t *testing.T) {
 	s.serveNothing(behind, ahead)
 }
 
+// Promises: reboot-4.
 func TestTimedWaitEndsByItself(t *testing.T) {
 	s := start(t, 3, "--unproven-wait=2s")
 	s.put(s.Node(0), "saved", "before the reboot")
@@ -210,6 +221,7 @@ func TestTimedWaitEndsByItself(t *testing.T) {
 	}
 }
 
+// Promises: reboot-3.
 func TestNobodyWaitsForAVoterThatIsBackWithoutItsDisk(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "before the reboot")

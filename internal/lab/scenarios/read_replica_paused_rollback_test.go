@@ -68,6 +68,8 @@ func TestReadReplicaWithNoFeedGivesNoWrongAnswerWhenARollbackReachesItsIndex(t *
 }
 
 // Lost writes wait in the reader's socket, and take its file past the voter's new index.
+//
+// Promises: fork-2.
 func TestReadReplicaGivesNoWrongAnswerFromAFeedThatItReadsAfterARollback(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)

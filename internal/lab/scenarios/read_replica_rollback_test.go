@@ -16,6 +16,7 @@ func rollBackUnderAReader(t *testing.T, restartsBefore, restartsAfter int, flags
 	return s.rollBackUnder(s.startReader(), restartsBefore, restartsAfter)
 }
 
+// Promises: fork-2.
 func TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem(t *testing.T) {
 	t.Parallel()
 	t.Run("ahead of a later term", func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestReadReplicaWithWritesThatTheVotersLostKeepsItsDiskAndFollowsThem(t *tes
 	})
 }
 
+// Promises: fork-2.
 func TestReadReplicaGivesNoWrongAnswerAfterARollbackThatReusesATerm(t *testing.T) {
 	r := rollBackUnderAReader(t, 0, 0)
 	r.overtake()
@@ -122,6 +124,7 @@ func TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback(t *testing.
 	s.must(errors.Join(faults...))
 }
 
+// Promises: fork-4.
 func TestWatchersOfAReadReplicaMissNothingInSilenceAfterARollback(t *testing.T) {
 	start(t, 1).watchThroughARollback()
 }

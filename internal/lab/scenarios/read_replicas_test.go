@@ -13,6 +13,8 @@ import (
 )
 
 // One of its seeds is a retired address, at which another store now runs.
+//
+// Promises: member-7.
 func TestReadReplicaKeepsToItsClusterWhileTheVotersAreSilent(t *testing.T) {
 	for name, wiped := range map[string]bool{"with its file": false, "wiped": true} {
 		t.Run(name, func(t *testing.T) {
@@ -48,6 +50,8 @@ func TestReadReplicaKeepsToItsClusterWhileTheVotersAreSilent(t *testing.T) {
 }
 
 // The voter has room for four, so the others must follow a copy of themselves.
+//
+// Promises: member-6.
 func TestReadReplicasStartedFromCopiesOfOneDiskAllServe(t *testing.T) {
 	s := start(t, 1)
 	s.put(s.Node(0), "saved", "yes")

@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
+// Promises: restore-4.
 func TestNothingStartsOnAnInterruptedRestore(t *testing.T) {
 	t.Parallel()
 	for _, step := range []string{"open.mkdir", "install.rename", "restore.rename"} {

@@ -38,6 +38,7 @@ func (s *stage) offer(n *node, disk string) {
 	s.awaitRefusal(n, "swapline accept")
 }
 
+// Promises: restore-3.
 func TestAcceptTakesTheNewestDiskOfADirectory(t *testing.T) {
 	t.Parallel()
 	for _, order := range []string{"old new", "new old", "old new old"} {
@@ -118,6 +119,8 @@ func TestAcceptAppliesNoLogOfAnotherCluster(t *testing.T) {
 }
 
 // The first voter's settings are from when it was alone, and it misses the last write.
+//
+// Promises: restore-3.
 func TestAcceptedVoterFoundsNothingWithoutItsAcceptedFellows(t *testing.T) {
 	s := start(t, 3)
 	stale, others := s.Node(0), s.Nodes()[1:]
@@ -154,6 +157,8 @@ func TestAcceptedCopyRestoresWithTheWritesOfItsLog(t *testing.T) {
 }
 
 // One disk missed a write, and is then given the first entry of a leader that nobody followed.
+//
+// Promises: restore-3.
 func TestAcceptedDisksWhoseLogsForkedFoundNothing(t *testing.T) {
 	s := start(t, 3)
 	pair, forked := s.Nodes()[:2], s.Node(1)

@@ -144,6 +144,7 @@ func (s *regions) longestPause(clients []*clientv3.Client, story func()) time.Du
 	return slices.Max(pauses)
 }
 
+// Promises: region-1.
 func TestPlannedSwitchAndBackKeepWritesLeasesWatchesAndTokens(t *testing.T) {
 	s, ctx := startRegions(t, 3), t.Context()
 	s.region(s.east, "register", "west", "replica-4", "replica-5", "replica-6")
@@ -210,6 +211,7 @@ func TestPlannedSwitchAndBackKeepWritesLeasesWatchesAndTokens(t *testing.T) {
 	}
 }
 
+// Promises: region-2.
 func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 	s, ctx := startRegions(t, 3), t.Context()
 	s.region(s.west, "register", "west", "replica-4", "replica-5", "replica-6")
@@ -272,6 +274,7 @@ func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 	}
 }
 
+// Promises: region-3.
 func TestOnlyARegisteredStandbyIsPromotedOrYieldedTo(t *testing.T) {
 	s := startRegions(t, 1)
 	s.refuses("no standby is registered", s.west, "promote", "west", asRoot)

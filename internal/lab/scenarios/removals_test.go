@@ -16,6 +16,8 @@ import (
 )
 
 // The links are slow, so that news of a commit takes a while to reach the other voters.
+//
+// Promises: disk-17.
 func TestRemovalOfTheLeaderCountsAsSoonAsItIsReported(t *testing.T) {
 	s := start(t, 4)
 	leader, followers := s.roles()

@@ -71,6 +71,8 @@ func (s *stage) leaveOrDepose(last *node, removed []*node) (fault error) {
 }
 
 // They are a majority of the voters that their disks list, so they could show a read in which they are members.
+//
+// Promises: fork-5.
 func TestRemovedVotersThatAreRevertedTogetherStayOut(t *testing.T) {
 	s := start(t, 1)
 	last := s.growFirstVoter(4)

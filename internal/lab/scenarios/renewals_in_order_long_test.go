@@ -82,12 +82,15 @@ func (s *stage) beginHugeRevocation(leader *node, keys int64) {
 }
 
 // The answers of such a client must keep their order, so this takes an answer for the revoked lease that does not wait either.
+//
+// Promises: lease-7.
 func TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder(t *testing.T) {
 	s, leader, followers := startSmallVoters(t)
 	s.beginHugeRevocation(leader, *crowdSize)
 	s.must(s.renewByTurns(followers[0]))
 }
 
+// Promises: lease-8.
 func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder(t *testing.T) {
 	s, _, follower := startHugeExpiry(t, 100_000)
 	s.must(s.renewByTurns(follower))

@@ -53,6 +53,7 @@ func (s *stage) occupyAppliers(c *holder, least time.Duration) {
 	}
 }
 
+// Promises: lease-4.
 func TestBusyAppliersEndNoLiveLease(t *testing.T) {
 	for name, users := range map[string]struct{ admin, holder string }{"open": {}, "with authentication": {"root", "holder"}} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +87,8 @@ func TestBusyAppliersEndNoLiveLease(t *testing.T) {
 }
 
 // The replica's file knows neither the leases nor their user, and every call to a peer takes 20 ms.
+//
+// Promises: lease-4.
 func TestLaggingReplicaRenewsThousandsOfLeasesOnOneStream(t *testing.T) {
 	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
@@ -107,6 +110,7 @@ func TestLaggingReplicaRenewsThousandsOfLeasesOnOneStream(t *testing.T) {
 	h.keeps(0)
 }
 
+// Promises: lease-4.
 func TestSlowSyncsEndNoLiveLease(t *testing.T) {
 	s := layOut(t, cluster.Options{
 		Size: 3, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"},
@@ -141,6 +145,8 @@ func TestSlowSyncsEndNoLiveLease(t *testing.T) {
 // Nobody renews the lease, so it must have after the outage what it had before.
 // The leader stays in office for an election timeout or two without a majority,
 // and one follower hears it all that time.
+//
+// Promises: lease-3.
 func TestOutageThatSparesTheLeaderAtFirstEndsNoLiveLease(t *testing.T) {
 	s := start(t, 5, "--heartbeat-interval=500", "--election-timeout=5000")
 	leader, followers := s.roles()
@@ -164,6 +170,8 @@ func TestOutageThatSparesTheLeaderAtFirstEndsNoLiveLease(t *testing.T) {
 }
 
 // Its clients' writes would fill the link for longer than the lease lasts.
+//
+// Promises: lease-4.
 func TestReadReplicaWithAFullLinkEndsNoLiveLease(t *testing.T) {
 	s := start(t, 3)
 	replica := s.addReadReplicas(1)[0]
@@ -186,6 +194,8 @@ func TestReadReplicaWithAFullLinkEndsNoLiveLease(t *testing.T) {
 }
 
 // So a deletion always waits behind the long writes, and the keep-alives wait behind it.
+//
+// Promises: lease-4.
 func TestDeletingOtherUsersDuringLongWritesEndsNoLiveLease(t *testing.T) {
 	const ttl, users = 3, 100
 	s := startAlone(t, 3)

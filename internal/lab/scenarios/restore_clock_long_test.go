@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// Promises: restore-8.
 func TestMostFoundersClocksAheadStartNoClusterInTheFuture(t *testing.T) {
 	s := startTroubled(t, cluster.Options{Size: 3})
 	decider := s.Node(0)
@@ -29,6 +30,8 @@ func TestMostFoundersClocksAheadStartNoClusterInTheFuture(t *testing.T) {
 }
 
 // The clock of the founder that decides is two hours ahead at the first restore, and right at the second.
+//
+// Promises: restore-8.
 func TestOneFoundersWrongClockRepeatsNoRevision(t *testing.T) {
 	s := startTroubled(t, cluster.Options{Size: 3})
 	decider := s.Node(0)

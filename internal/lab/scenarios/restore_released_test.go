@@ -9,6 +9,8 @@ import (
 )
 
 // The others answer the restored founder, but can neither ask it nor take its file.
+//
+// Promises: restore-2.
 func TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld(t *testing.T) {
 	m := layOutReleased(t, 3)
 	restored, blank := m.Node(0), m.Nodes()[1:]

@@ -5,6 +5,8 @@ package scenarios
 import "testing"
 
 // Each restore lists only its own voter, and each voter's settings list all three.
+//
+// Promises: restore-6.
 func TestVotersThatWereEachRestoredAloneFoundNothing(t *testing.T) {
 	s := start(t, 3)
 	first := s.Node(0)

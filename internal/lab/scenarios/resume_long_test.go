@@ -19,6 +19,7 @@ func (s *stage) sentBytes(nodes ...*node) (sum float64) {
 	return sum
 }
 
+// Promises: swap-7.
 func TestTransferResumesAfterItsLinksBreak(t *testing.T) {
 	t.Parallel()
 	for name, outage := range map[string]struct {
@@ -46,6 +47,8 @@ func TestTransferResumesAfterItsLinksBreak(t *testing.T) {
 }
 
 // The proxy passes bytes in bursts that are two seconds apart, and the donor's reports wait behind them.
+//
+// Promises: swap-6.
 func TestTransferJustAboveTheLeastRateFinishes(t *testing.T) {
 	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()
@@ -57,6 +60,7 @@ func TestTransferJustAboveTheLeastRateFinishes(t *testing.T) {
 	s.awaitMetric(behind, installs, 1)
 }
 
+// Promises: swap-7.
 func TestLostDonorIsSoonReplaced(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*node){"killed": (*node).Kill, "vanished": (*node).Vanish, "paused": (*node).Pause} {

@@ -25,6 +25,7 @@ func (s *stage) refound(n *node) {
 	s.put(n, "saved", "yes")
 }
 
+// Promises: join-6.
 func TestVoterThatMissedARemovalStopsNoStoreOnThatMachine(t *testing.T) {
 	s := start(t, 4, defaultToken)
 	reused, absent := s.Node(0), s.Node(3)
@@ -38,6 +39,8 @@ func TestVoterThatMissedARemovalStopsNoStoreOnThatMachine(t *testing.T) {
 }
 
 // The removal may be in its log alone.
+//
+// Promises: join-6.
 func TestVoterThatIsKilledAfterARemovalStopsNoStoreOnThatMachine(t *testing.T) {
 	s := start(t, 2, defaultToken)
 	left, reused := s.Node(0), s.Node(1)
@@ -72,6 +75,8 @@ func TestVoterThatMissedARemovalAndReturnsAloneStopsNoStoreOnThatMachine(t *test
 }
 
 // The voter that is left waits for a majority, so it tells its membership and feeds nobody.
+//
+// Promises: join-6.
 func TestReadReplicaThatMissedARemovalStopsNoStoreOnThatMachine(t *testing.T) {
 	s := start(t, 2, defaultToken)
 	left, reused, reader := s.Node(0), s.Node(1), s.addOutpost()

@@ -74,6 +74,7 @@ func TestRevertShowsAndThenPutsBackWhatHasNotChangedSince(t *testing.T) {
 	}
 }
 
+// Promises: restore-9.
 func TestRevertKeepsALaterDeletion(t *testing.T) {
 	s := start(t, 1)
 	n, ctx := s.Node(0), s.within(patience)
@@ -121,6 +122,7 @@ func TestRevertToATimeAfterEveryMemberHasRestartedInTurn(t *testing.T) {
 	s.expect("/app/key", "good", s.Nodes()...)
 }
 
+// Promises: restore-9.
 func TestRevertOverwritesNoConcurrentWriteAndOutlastsTheLeader(t *testing.T) {
 	s := start(t, 3)
 	const keys = 20_000

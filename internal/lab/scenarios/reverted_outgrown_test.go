@@ -14,6 +14,8 @@ import (
 func TestRevertedFirstVoterThatWroteMuchAloneGivesWay(t *testing.T) { outgrowAndGiveWay(t, 1) }
 
 // It has more runs alone than its log's note has room for.
+//
+// Promises: disk-15.
 func TestRevertedFirstVoterThatRestartedOftenAloneGivesWay(t *testing.T) { outgrowAndGiveWay(t, 13) }
 
 func outgrowAndGiveWay(t *testing.T, restarts int) {

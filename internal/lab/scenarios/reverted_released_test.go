@@ -12,6 +12,8 @@ import (
 )
 
 // It outgrows what its peers remember in the very run that raises the version again.
+//
+// Promises: disk-15.
 func TestFirstVoterRevertedToBeforeItsUpgradeGivesWay(t *testing.T) {
 	m := startSecondRelease(t, 1)
 	first := m.Node(0)

@@ -8,6 +8,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
+// Promises: fork-1.
 func TestWitnessThatReturnsBehindTheTrimmedLogKeepsItsDisk(t *testing.T) {
 	s, trio, witnesses := unwitnessedRevert(t, shortLog...)
 	witness := witnesses[0]

@@ -44,6 +44,8 @@ func (s *stage) everyVoter() string {
 }
 
 // Its settings name nobody, and its peers look for another ID at its address.
+//
+// Promises: disk-15.
 func TestFirstVoterThatWasReplacedAndThenRevertedHeals(t *testing.T) {
 	s, first, disk := grownStore(t)
 	old := s.whole(first)
@@ -63,6 +65,8 @@ func TestFirstVoterThatWasReplacedAndThenRevertedHeals(t *testing.T) {
 }
 
 // The links are slow, so that no peer's greeting comes before it could elect itself.
+//
+// Promises: disk-15.
 func TestRevertedFirstVoterAsksBeforeItServes(t *testing.T) {
 	s, first, disk := grownStore(t)
 	first.Kill()
@@ -73,6 +77,8 @@ func TestRevertedFirstVoterAsksBeforeItServes(t *testing.T) {
 }
 
 // Nobody dials it any more, so only its settings lead to those who know.
+//
+// Promises: disk-15.
 func TestFirstVoterThatWasRemovedAndThenRevertedStaysOut(t *testing.T) {
 	s, first, disk := grownStore(t)
 	_, err := pb.NewClusterClient(s.Node(1).Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: s.whole(first)})
@@ -117,6 +123,7 @@ func (s *stage) runApart(witness, reverted *node) {
 	s.run(witness)
 }
 
+// Promises: fork-1.
 func TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory(t *testing.T) {
 	s, trio, witnesses := unwitnessedRevert(t)
 	witness := witnesses[0]

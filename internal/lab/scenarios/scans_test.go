@@ -79,6 +79,7 @@ func (s *stage) sameList(got, want *pb.RangeResponse) {
 	}
 }
 
+// Promises: read-7.
 func TestForwardedScanKeepsItsStateThroughASwapAndACompaction(t *testing.T) {
 	f := startFetching(t, nothing, nothing)
 	want := f.list(f.leader, prefix("filler/"))
@@ -89,6 +90,7 @@ func TestForwardedScanKeepsItsStateThroughASwapAndACompaction(t *testing.T) {
 	finish(want)
 }
 
+// Promises: read-7.
 func TestForwardedScanOutlivesThePeerThatBeganIt(t *testing.T) {
 	f := startFetching(t, nothing, nothing)
 	want := f.list(f.leader, prefix("filler/"))

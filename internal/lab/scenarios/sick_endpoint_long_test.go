@@ -17,6 +17,8 @@ import (
 )
 
 // Five voters. The holders begin at the sick one, and have a well one too.
+//
+// Promises: lease-5.
 func TestShortLeaseOutlivesASickFirstEndpoint(t *testing.T) {
 	t.Parallel()
 	mute := func(s *stage, sick, _ *node) {
@@ -70,6 +72,7 @@ func TestShortLeaseOutlivesASickFirstEndpoint(t *testing.T) {
 	}
 }
 
+// Promises: lease-6.
 func TestVoterThatHasLostOnlyItsLinkToTheLeaderServesThroughAPeer(t *testing.T) {
 	t.Parallel()
 	for name, bothWays := range map[string]bool{"both ways": true, "towards the leader": false} {
@@ -99,6 +102,7 @@ func TestVoterThatHasLostOnlyItsLinkToTheLeaderServesThroughAPeer(t *testing.T) 
 	}
 }
 
+// Promises: lease-10.
 func TestLateFollowerSlowsNoOtherLease(t *testing.T) {
 	s := start(t, 3, patientElections)
 	leader, followers := s.roles()

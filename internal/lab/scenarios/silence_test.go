@@ -39,6 +39,7 @@ func (s *stage) freezeLeader() (survivors []*node) {
 	return survivors
 }
 
+// Promises: slow-5.
 func TestSilentLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 	t.Parallel()
 	// On a busy machine a leader can be late by itself, and its voters are then patient with it.
@@ -53,6 +54,7 @@ func TestSilentLeaderIsReplacedBeforeTheElectionTimeout(t *testing.T) {
 	t.Error("the voters always waited for the election timeout")
 }
 
+// Promises: slow-5.
 func TestAGivenElectionTimeoutIsWaitedOut(t *testing.T) {
 	s := start(t, 3, "--election-timeout=1000")
 	if count := countGivingUp(s.freezeLeader()); count > 0 {
@@ -60,6 +62,7 @@ func TestAGivenElectionTimeoutIsWaitedOut(t *testing.T) {
 	}
 }
 
+// Promises: slow-5.
 func TestAMinorityThatHearsNoLeaderCausesNoElection(t *testing.T) {
 	s := start(t, 5)
 	leader, followers := s.roles()

@@ -42,6 +42,8 @@ func (s *stage) fillWithLongKeys(n *node, atOnce, length int) {
 }
 
 // The deletions take as much room as the keys did, and they are the newest revision.
+//
+// Promises: size-1.
 func TestOneDeletionOfEveryKeyClearsTheSpaceAlarm(t *testing.T) {
 	for name, keepAll := range map[string]bool{"no retention": false, "all history kept": true} {
 		t.Run(name, func(t *testing.T) {
@@ -76,6 +78,7 @@ func TestOneDeletionOfEveryKeyClearsTheSpaceAlarm(t *testing.T) {
 	}
 }
 
+// Promises: size-1.
 func TestOverwritingLongKeysRaisesNoSpaceAlarm(t *testing.T) {
 	s := start(t, 1, tinyQuotaFlag)
 	const keys, atOnce, length = 7000, 100, 200 // over three quarters of the quota

@@ -48,6 +48,7 @@ func (s *stage) putUntilFull(n *node, key func(i int) string) (written int) {
 	return 0
 }
 
+// Promises: size-1.
 func TestOneClientOverwritingAKeyStopsNobody(t *testing.T) {
 	for name, flags := range map[string][]string{"no retention": nil, "a retention that does not fit": {"--auto-compaction-retention=1h"}} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +117,7 @@ func TestHistoryGoesOldestFirstAndOnlyAsNeeded(t *testing.T) {
 	}
 }
 
+// Promises: size-1.
 func TestLiveDataRaisesTheSpaceAlarmAndDeletingItIsEnough(t *testing.T) {
 	s := start(t, 1, smallQuotaFlag)
 	n := s.Node(0)
@@ -131,6 +133,7 @@ func TestLiveDataRaisesTheSpaceAlarmAndDeletingItIsEnough(t *testing.T) {
 	}
 }
 
+// Promises: size-1.
 func TestRetentionOfZeroKeepsEverything(t *testing.T) {
 	s := start(t, 1, smallQuotaFlag, "--auto-compaction-retention=0")
 	n := s.Node(0)

@@ -58,6 +58,7 @@ func (s *stage) expectStoreID(want string, nodes ...*node) {
 	}
 }
 
+// Promises: join-1.
 func TestStoreIsFoundedOnceAndKeepsItsID(t *testing.T) {
 	s, id := startByInit(t, 3)
 	voters, reader := s.Voters(), s.addOutpost()
@@ -93,6 +94,7 @@ func TestStoreIsFoundedOnceAndKeepsItsID(t *testing.T) {
 	s.expectStoreID(id, voters...)
 }
 
+// Promises: reboot-1.
 func TestVolumeThatIsRevertedToJustAfterInitFoundsNoSecondStore(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 1})
 	n, picture := s.Node(0), t.TempDir()
@@ -124,6 +126,7 @@ func TestVoterWithASpareInitIsToldToEmptyItsDirectory(t *testing.T) {
 	s.awaitRefusal(s.Node(1), "only one voter needs `swapline init`")
 }
 
+// Promises: join-1.
 func TestDiskOfAnotherStoreIsRefused(t *testing.T) {
 	s, id := startByInit(t, 1)
 	n, other := s.Node(0), fmt.Sprint("--store-id=", state.NewStoreID())
@@ -146,6 +149,8 @@ func TestDiskOfAnotherStoreIsRefused(t *testing.T) {
 }
 
 // The names, addresses and token all fit.
+//
+// Promises: join-1.
 func TestEmptyDiskJoinsNoStoreButItsOwn(t *testing.T) {
 	s, _ := startByInit(t, 3)
 	n := s.Node(1)
@@ -159,6 +164,8 @@ func TestEmptyDiskJoinsNoStoreButItsOwn(t *testing.T) {
 }
 
 // The first store still lists that machine, with its name, address and token, and keeps calling it.
+//
+// Promises: join-1.
 func TestStoreFoundedByInitHeedsNoOtherStore(t *testing.T) {
 	s := start(t, 3)
 	n, id := s.Node(2), fmt.Sprint("--store-id=", state.NewStoreID())
@@ -175,6 +182,7 @@ func TestStoreFoundedByInitHeedsNoOtherStore(t *testing.T) {
 	s.expect("saved", "first", s.Others(n)...)
 }
 
+// Promises: join-1.
 func TestEmptyReadReplicaFollowsNoStoreButItsOwn(t *testing.T) {
 	s, _ := startByInit(t, 1)
 	reader := s.addOutpost()

@@ -136,6 +136,8 @@ func TestIdleTokenEndsWhileAMajorityIsStoppedInALongWrite(t *testing.T) {
 }
 
 // No use can be reported behind the write, so the restart loses them all.
+//
+// Promises: access-12.
 func TestTokenInUseOutlastsARestartOfAllVotersInAWriteLongerThanItsTTL(t *testing.T) {
 	const ttl = 4 * time.Second
 	w := startRenewedWrite(t, ttl)

@@ -16,6 +16,8 @@ import (
 )
 
 // Those that return are a majority, and may agree on the outage before the survivor has reported any use.
+//
+// Promises: access-5.
 func TestTokenInUseAtASurvivorOutlastsAMajorityThatReturnsTogether(t *testing.T) {
 	const ttl = 6 * time.Second
 	for name, pick := range map[string]func(*stage) *node{

@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 )
 
+// Promises: access-5.
 func TestTokensLastThroughARollingUpgrade(t *testing.T) {
 	m := startReleased(t, 3, "--corrupt-check-time=1s")
 	reader := m.addReader()

@@ -60,6 +60,7 @@ func (s *stage) expectToken(token context.Context, want error, nodes ...*node) {
 	}
 }
 
+// Promises: access-8.
 func TestNoTokenPassesBetweenAClusterAndItsRestoredCopy(t *testing.T) {
 	running := start(t, 1)
 	original := running.Node(0)

@@ -79,6 +79,7 @@ func (s *stage) noStagedFiles() {
 	}
 }
 
+// Promises: swap-4.
 func TestSlowTransferUnderWritesNeedsOneInstallAndNoElection(t *testing.T) {
 	s := start(t, 5, wholeFiles...)
 	s.underLoad(steadyLoad, func() {
@@ -98,6 +99,7 @@ func TestSlowTransferUnderWritesNeedsOneInstallAndNoElection(t *testing.T) {
 	})
 }
 
+// Promises: swap-5.
 func TestTransferSurvivesInterruption(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(s *stage, behind *node){
@@ -153,6 +155,7 @@ func bytesUnder(dir string) (total int64) {
 	return total
 }
 
+// Promises: swap-5.
 func TestTricklingTransferIsAbandoned(t *testing.T) {
 	s := start(t, 3, wholeFiles...)
 	leader, followers := s.roles()

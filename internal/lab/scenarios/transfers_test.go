@@ -23,6 +23,8 @@ func (s *stage) installedOnce(nodes ...*node) {
 }
 
 // Nothing is written after the snapshots, so the index that the replicas agree on is theirs.
+//
+// Promises: swap-1.
 func TestTwoReplicasInstallAtOnceAndRestartThere(t *testing.T) {
 	s := start(t, 5, shortLog...)
 	leader, followers := s.roles()

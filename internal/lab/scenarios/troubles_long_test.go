@@ -76,6 +76,7 @@ func (s troubled) keepWriting(through *node) {
 	})
 }
 
+// Promises: slow-1.
 func TestLeaderWithAHungApplierHandsOver(t *testing.T) {
 	s := startTroubled(t, cluster.Options{Size: 3})
 	sick, followers := s.roles()
@@ -89,6 +90,7 @@ func TestLeaderWithAHungApplierHandsOver(t *testing.T) {
 	s.awaitMetric(sick, "swapline_fit", 1)
 }
 
+// Promises: slow-3.
 func TestReadReplicaLeavesAnUpstreamWithAHungApplier(t *testing.T) {
 	s := startTroubled(t, cluster.Options{Size: 3})
 	leader, followers := s.roles()
@@ -119,6 +121,8 @@ func TestReadReplicaLeavesAnUpstreamWithAHungApplier(t *testing.T) {
 }
 
 // Peers answer the reads of a replica that is fetching a file. Each follower hangs in turn.
+//
+// Promises: slow-2.
 func TestForwardedReadsAvoidAHungPeer(t *testing.T) {
 	t.Parallel()
 	for _, part := range []string{"log.sync", "applier", "flush.rootsync"} {
@@ -149,6 +153,7 @@ func forwardPastAHungPeer(t *testing.T, part string) {
 	f.finish()
 }
 
+// Promises: disk-11.
 func TestPassingReadErrorOnEveryVoterCastsNoDoubt(t *testing.T) {
 	s := startTroubled(t, cluster.Options{Size: 3})
 	s.put(s.Node(0), "saved", "yes")
@@ -184,6 +189,8 @@ func TestPassingReadErrorOnEveryVoterCastsNoDoubt(t *testing.T) {
 }
 
 // One follower saves commands that write 1 GiB, and applies none of them before it is killed.
+//
+// Promises: size-3.
 func TestAcceptReplaysSmallCommandsThatWriteMuchInBoundedMemory(t *testing.T) {
 	const keys, size, transactions, limitKiB = 64, 128 << 10, 128, 512 << 10
 	s := newTroubled(t, cluster.Options{Size: 3, Flags: []string{"--quota-backend-bytes=268435456"}})
@@ -229,6 +236,7 @@ func TestAcceptReplaysSmallCommandsThatWriteMuchInBoundedMemory(t *testing.T) {
 	s.expect("saved", "yes", n)
 }
 
+// Promises: access-6.
 func TestOneVotersWrongClockEndsNoToken(t *testing.T) {
 	const ttl = 20 * time.Second
 	s := startTroubled(t, cluster.Options{Size: 3, Flags: []string{fmt.Sprint("--auth-token-ttl=", ttl.Seconds())}})
@@ -283,6 +291,7 @@ func slowNameServer(t *testing.T, delay time.Duration) (address string, silenced
 	return socket.LocalAddr().String(), silenced
 }
 
+// Promises: member-2.
 func TestVotersWhoseNamesAreSlowToResolveFindEachOther(t *testing.T) {
 	t.Parallel()
 	server, silenced := slowNameServer(t, 2500*time.Millisecond)

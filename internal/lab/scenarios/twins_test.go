@@ -37,6 +37,7 @@ func (s *stage) cloneDisk(from, to *node) {
 	}
 }
 
+// Promises: member-6.
 func TestCloneOfARunningVoterIsTurnedAway(t *testing.T) { start(t, 3).turnAwayAClone() }
 
 // The cluster is idle, so no peer has seen a later state of the disk than the clone has.

@@ -109,6 +109,7 @@ func (m *mixed) addReader() *node {
 	return reader
 }
 
+// Promises: upgrade-1.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	for name, load := range map[string]torture.Load{"open": {Seed: 1, Rate: 400}, "with users": {Seed: 1, Rate: 400, User: "root", Password: rootPassword}} {
 		t.Run(name, func(t *testing.T) {
@@ -232,6 +233,7 @@ func TestOldBuildWithNoFileRenewsLeasesUnderAnUpgradedLeader(t *testing.T) {
 	m.expectVersion(compat.First, blank)
 }
 
+// Promises: upgrade-1.
 func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
 	otherVersion := fmt.Sprintf("its cluster is at version %d, and this build knows up to %d", compat.Newest, compat.Third)
 	m := startReleased(t, 3)
@@ -293,6 +295,7 @@ func TestFoundersOfBothBuildsStartAtTheOlderVersion(t *testing.T) {
 	}
 }
 
+// Promises: audit-2.
 func TestNewBuildsDoNotOutvoteAnOldOne(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	old, upgraded := m.Node(0), m.Nodes()[1:]

@@ -62,6 +62,7 @@ func (s *stage) expectOperation(n *node, succeeds bool, want string, args ...str
 	})
 }
 
+// Promises: upgrade-2.
 func TestHoldNeedsRootAndOutlastsASwapAndItsLeader(t *testing.T) {
 	s := layOut(t, cluster.Options{Size: 3, TLS: true})
 	s.must(s.StartAll())

@@ -32,6 +32,8 @@ func (s *stage) firstResponse(watch clientv3.WatchChan) clientv3.WatchResponse {
 }
 
 // Go's client joins fragments under the first one's header. With an interceptor of its own, it cannot be told from any other.
+//
+// Promises: watch-1.
 func TestEveryFragmentHasTheHeaderOfTheWholeResponse(t *testing.T) {
 	const keys = 30
 	s := start(t, 1)

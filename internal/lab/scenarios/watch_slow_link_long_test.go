@@ -53,6 +53,8 @@ func TestEndedTokenOpensNoWaitingWatchAsALinkReturns(t *testing.T) {
 }
 
 // The voter hears its leader steadily, but late. Tokens end one after another, so some end within that delay.
+//
+// Promises: access-7.
 func TestEndedTokenOpensNoWatchAtAVoterThatHearsLate(t *testing.T) {
 	const ttl, delay = 4 * time.Second, 1500 * time.Millisecond
 	s := start(t, 3, "--auth-token-ttl=4")

@@ -18,6 +18,8 @@ import (
 )
 
 // The voter borrows events from another follower, so its file is older than its present, and it gets no read index.
+//
+// Promises: watch-5.
 func TestNewWatchAtAVoterThatHasLostItsLinkToTheLeader(t *testing.T) {
 	t.Run("up to date until then", func(t *testing.T) {
 		s := start(t, 3)
@@ -49,6 +51,8 @@ func TestForbiddenWatchEndsAtAVoterThatHasLostItsLinkToTheLeader(t *testing.T) {
 }
 
 // The voter's file has none of these changes. The client is not Go's, so its streams are never moved.
+//
+// Promises: watch-5.
 func TestVoterThatHasLostItsLinkToTheLeaderJudgesWatchesByTheNewestRights(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
@@ -86,6 +90,8 @@ func TestVoterThatHasLostItsLinkToTheLeaderJudgesWatchesByTheNewestRights(t *tes
 }
 
 // An open watch outlives its token, so one that a stale file allowed would last.
+//
+// Promises: access-7.
 func TestEndedTokenOpensNoWatchAtAReplicaThatIsCutOff(t *testing.T) {
 	s := start(t, 3, "--auth-token-ttl=3")
 	leader, followers := s.roles()

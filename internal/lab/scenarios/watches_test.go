@@ -40,6 +40,7 @@ func span(first, last int64) (revisions []int64) {
 	return revisions
 }
 
+// Promises: watch-1.
 func TestWatchesContinueAcrossAnInstall(t *testing.T) {
 	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()

@@ -5,6 +5,7 @@ import (
 	"testing"
 )
 
+// Promises: region-1, region-2.
 func TestRegionSeeds(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {

@@ -23,6 +23,8 @@ func simulatedDisks(t *testing.T, dir string, nodes int) simulated.Disks {
 }
 
 // The log is short, so most partitions end in a swap. Time for which the machine starves a replica is not charged.
+//
+// Promises: read-6.
 func TestNoReplicaFreezesInASwap(t *testing.T) {
 	holdsExcept(t, torture.Options{
 		Command: []string{clustertest.Binary(t), "serve"}, Dir: t.ArtifactDir(),
@@ -78,6 +80,7 @@ func TestRecordingToleratesFaultsThatItCannotSee(t *testing.T) {
 	}
 }
 
+// Promises: read-11.
 func TestPromisesHoldWithPartialReplicasTLSAndAuth(t *testing.T) {
 	t.Parallel()
 	holds(t, torture.Options{

@@ -212,6 +212,7 @@ func TestALaterClusterIsTheNewestWhateverTheClockSaid(t *testing.T) {
 	write(kindBase, 8, 4, 10, 0, 1) // a new directory, copied to the same place
 }
 
+// Promises: restore-13.
 func TestACopyThatMayLackItsNewestFilesNeedsAPoint(t *testing.T) {
 	for problem, harm := range map[string]func(dir string, newest file) error{
 		"lacks its newest files":  func(dir string, newest file) error { return os.Remove(filepath.Join(dir, newest.name())) },
@@ -231,6 +232,8 @@ func TestACopyThatMayLackItsNewestFilesNeedsAPoint(t *testing.T) {
 }
 
 // Two histories get the same names if the archive's disk is reverted with the voters', and both are copied to one place.
+//
+// Promises: restore-12.
 func TestFilesOfTwoHistoriesAreNotJoined(t *testing.T) {
 	dir, files := fixture(t)
 	path := filepath.Join(dir, files[4].name())

@@ -15,6 +15,8 @@ import (
 
 // One backup is restored three times, the last with etcd's usual flags, and then the
 // disks are accepted. Each time, a client comes back with the last revision that it saw.
+//
+// Promises: restore-8.
 func TestNoRevisionRepeatsInANewCluster(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

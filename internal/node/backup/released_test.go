@@ -64,12 +64,14 @@ func (want testimony) holdsFor(t *testing.T, s store) {
 	}
 }
 
+// Promises: upgrade-3.
 func TestEachReleasesBackupRestores(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r releaseSample, want testimony) {
 		want.holdsFor(t, restore(t, r.backup(), Options{}))
 	})
 }
 
+// Promises: upgrade-3.
 func TestEachReleasesLogAppliesAsItDid(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r releaseSample, want testimony) {
 		for i := range releaseVoters - 1 {
@@ -95,6 +97,8 @@ func TestEachReleasesLogAppliesAsItDid(t *testing.T) {
 }
 
 // The directories are copies, and so must be accepted. TestFullStopUpgradesAnOlderRelease upgrades in place.
+//
+// Promises: upgrade-3.
 func TestEachReleasesVotersServeTogether(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r releaseSample, want testimony) {
 		c := clustertest.New(t, cluster.Options{Size: releaseVoters})

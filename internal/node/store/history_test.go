@@ -176,6 +176,8 @@ func run(d storetest.Disk, count int, command func(index uint64) state.Command) 
 func blank(uint64) state.Command { return nil }
 
 // The donor's leader may have been reverted with its memory, so the epochs are the same.
+//
+// Promises: fork-3.
 func TestAFileShowsAForkWithinAnEpochAtAnyDistance(t *testing.T) {
 	oneLost := func(index uint64) state.Command {
 		if index == 200 {

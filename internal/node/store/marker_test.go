@@ -26,6 +26,8 @@ func mayList(d storetest.Disk) bool {
 }
 
 // The file ends with a promotion, or with up to two leaders' first entries after it.
+//
+// Promises: member-5.
 func TestAFileThatEndsBeforeAChangesMarkerIsNotListed(t *testing.T) {
 	for leaders := range uint64(3) {
 		members := []state.Member{self, {ID: 2, Learner: true}}

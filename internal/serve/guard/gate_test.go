@@ -82,6 +82,7 @@ func (m *model) flood(t *testing.T, writers int, beside string) (share float64, 
 	return float64(served.Load()) * float64(m.work) / float64(length), took[len(took)/2]
 }
 
+// Promises: access-16.
 func TestAFloodSparesOthersAndKeepsTheClusterBusy(t *testing.T) {
 	for _, c := range []struct{ commit, work time.Duration }{
 		{2 * time.Millisecond, 100 * time.Microsecond}, {20 * time.Millisecond, 200 * time.Microsecond}, {80 * time.Millisecond, 500 * time.Microsecond},

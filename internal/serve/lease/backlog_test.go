@@ -17,6 +17,8 @@ import (
 )
 
 // The applier keeps moving, ten seconds behind the log. Lease 1 is renewed in time, and lease 2 is abandoned.
+//
+// Promises: lease-8.
 func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 	const ttl, lag = 3, 10 * time.Second
 	synctest.Test(t, func(t *testing.T) {

@@ -89,6 +89,7 @@ func (f *fixture) expectLeft(id int64, want time.Duration) {
 	}
 }
 
+// Promises: lease-12.
 func TestMemberThatSwappedOrWasCutOffTakesTheLeadersTimers(t *testing.T) {
 	const leases = loanPage + 10
 	for name, absence := range map[string]func(*fixture){

@@ -218,6 +218,7 @@ func TestTimeBeforeAnOutageWasNoticedIsGivenBack(t *testing.T) {
 	})
 }
 
+// Promises: lease-9.
 func TestClockGainsATenthOfServiceHoweverOutagesCome(t *testing.T) {
 	const step = 50 * time.Millisecond
 	for _, slowdown := range []int{1, 2, MostSlowdown} {
@@ -243,6 +244,7 @@ func TestClockGainsATenthOfServiceHoweverOutagesCome(t *testing.T) {
 	}
 }
 
+// Promises: lease-10.
 func TestOneLateMemberAddsOnlyTheGraceToALease(t *testing.T) {
 	withTimers(t, func(f *fixture) {
 		f.lateSomewhere.Store(true)
@@ -309,6 +311,8 @@ func TestAbandonedLeaseEndsInARunOfLongWrites(t *testing.T) {
 }
 
 // No check finds the applier idle.
+//
+// Promises: lease-13.
 func TestAbandonedLeaseEndsInLongWritesWithNoGap(t *testing.T) {
 	for _, takes := range []time.Duration{210 * time.Millisecond, 450 * time.Millisecond, time.Second, 7 * time.Second} {
 		withTimers(t, func(f *fixture) {

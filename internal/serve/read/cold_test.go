@@ -68,6 +68,7 @@ func readSince(t *testing.T, d storetest.Disk, arrived time.Time) *testRead {
 	return read
 }
 
+// Promises: read-6.
 func TestOnlyASlowDiskHasALateReadRefused(t *testing.T) {
 	const cutOff = 300 * time.Millisecond
 	answered := func(read *testRead) bool {
@@ -146,6 +147,7 @@ func TestATransactionThatWaitsForTheDiskIsGivenUpWithItsMemory(t *testing.T) {
 	})
 }
 
+// Promises: read-6.
 func TestOnlyASlowDiskHasALateTransactionRefused(t *testing.T) {
 	d := filledDisk(t)
 	get := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte{1}}}

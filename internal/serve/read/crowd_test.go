@@ -97,6 +97,7 @@ func TestSlowListsDoNotKeepTheirTurns(t *testing.T) {
 	}
 }
 
+// Promises: read-7.
 func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
 	if waited, _ := waitBehind(t, 4000); waited > 500*time.Millisecond {
 		t.Errorf("a list waited %v for its turn", waited)

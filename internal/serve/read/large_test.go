@@ -33,6 +33,7 @@ func readDiverted(t *testing.T, r *Reader, pool *memory.Pool, deadline time.Time
 	})
 }
 
+// Promises: read-6.
 func TestALargeValueIsAnsweredOrRefusedIn500msWhileMemoryIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, pool := testReader(t, filledDisk(t).Store), memory.NewPool(memory.ClientBytes)

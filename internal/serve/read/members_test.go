@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+// Promises: member-5.
 func TestAPeerGetsAMemberListOnlyAfterTheMarker(t *testing.T) {
 	d := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 	storetest.Must(t, d.NoteVersion(compat.Newest))

@@ -169,6 +169,7 @@ func everyKey() *pb.RangeRequest {
 	return &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, KeysOnly: true}
 }
 
+// Promises: read-6.
 func TestASilentPeerDelaysNoForwardedListByOver500ms(t *testing.T) {
 	for name, list := range lists {
 		for silent := 1; silent <= MaxHops; silent++ {

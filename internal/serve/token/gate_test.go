@@ -117,6 +117,7 @@ func TestMachinesWithOneOldPasswordShareAHash(t *testing.T) {
 	}
 }
 
+// Promises: access-10.
 func TestNamesThatFailAgainQueueBehindOthers(t *testing.T) {
 	d := newDoor(t, "failing", "fresh")
 	_ = d.try(t.Context(), "failing", "old", "")

@@ -94,6 +94,7 @@ func (c *trio) expectValid(what string, credential state.Credential, want bool) 
 	}
 }
 
+// Promises: access-6.
 func TestOneWrongWallClockEndsNoToken(t *testing.T) {
 	c := newTrio(t, time.Minute)
 	var right, wrong atomic.Int64

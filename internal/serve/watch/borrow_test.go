@@ -50,6 +50,7 @@ func (c *client) readEvery(period time.Duration, want []string) (waited time.Dur
 	return waited
 }
 
+// Promises: watch-10.
 func TestBacklogIsFetchedOnceForAClientThatIsSlowerThanThePeer(t *testing.T) {
 	inWorld(t, func(w *world) {
 		c := w.connect(nobody)
@@ -64,6 +65,7 @@ func TestBacklogIsFetchedOnceForAClientThatIsSlowerThanThePeer(t *testing.T) {
 	})
 }
 
+// Promises: watch-10.
 func TestSlowClientsBacklogHoldsUpNoOtherWatcher(t *testing.T) {
 	inWorld(t, func(w *world) {
 		slow, current, parked := w.connect(nobody), w.connect(nobody), w.connect(nobody)

@@ -67,6 +67,7 @@ func (f *fixture) awaitSent(streams []*Stream) {
 
 func hotKey(int) *pb.WatchCreateRequest { return key("hot") }
 
+// Promises: watch-9.
 func TestWritesThatWaitForTheHubShareAResponseAndAWrite(t *testing.T) {
 	const streams, each, writes = 20, 100, 50
 	f, sink := newFixture(t, 0), newCrowdSink()
@@ -108,6 +109,7 @@ func TestHeldBatchesGoOutTogetherInTimeOrAheadOfARequest(t *testing.T) {
 	})
 }
 
+// Promises: watch-9.
 func TestCrowdThatIsBeingSentAnEventHoldsUpNoOtherWatcher(t *testing.T) {
 	f, sink := newFixture(t, 0), newCrowdSink()
 	crowd := sink.join(f, crowdWatchers, 1, hotKey)
@@ -189,6 +191,7 @@ func TestLargeCohortsThatMeetHearEachEventOnce(t *testing.T) {
 	}
 }
 
+// Promises: watch-9.
 func TestEventsGoBetweenRequestsThatTakeLong(t *testing.T) {
 	f := newFixture(t, 0)
 	f.connect(nobody).watch(key("a"))

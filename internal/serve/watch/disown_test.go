@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+// Promises: fork-4.
 func TestWatchersOfALostHistoryEndAsCompacted(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(state.Credential{})

@@ -13,6 +13,7 @@ func (c *client) expectCompacted(floor int64) {
 	}
 }
 
+// Promises: watch-3.
 func TestARequestToAPeerDoesNotLowerTheFloorThatAWatcherIsTold(t *testing.T) {
 	f := newFixture(t, 0)
 	f.Do(put("a", "2"), put("a", "3"))
@@ -32,6 +33,7 @@ func TestARequestToAPeerDoesNotLowerTheFloorThatAWatcherIsTold(t *testing.T) {
 	current.expect("4 PUT a=4", "5 PUT a=5", "6 PUT a=6")
 }
 
+// Promises: watch-3.
 func TestAPeersFloorIsNotToldOnceTheFileHasAHigherOne(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(nobody)

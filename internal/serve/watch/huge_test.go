@@ -17,12 +17,14 @@ import (
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
+// Promises: watch-11.
 func TestWatchersThatReplayAHugeRevisionDoNotEachHoldACopy(t *testing.T) {
 	if err := replayHugeRevision(newFixture(t, 0), func() error { return nil }); err != nil {
 		t.Error(err)
 	}
 }
 
+// Promises: watch-11.
 func TestWatchersThatBorrowALargeRevisionDoNotEachHoldACopy(t *testing.T) {
 	f := newFixture(t, 0)
 	f.lag()
@@ -108,6 +110,7 @@ func sameEvents(t *testing.T, got, want []*mvccpb.Event) {
 	}
 }
 
+// Promises: watch-11.
 func TestTailsGiveTheSameEvents(t *testing.T) {
 	var requests []*pb.WatchCreateRequest
 	for form := range 16 {
@@ -160,6 +163,7 @@ func TestTailsGiveTheSameEvents(t *testing.T) {
 	}
 }
 
+// Promises: watch-8.
 func TestWatchersThatGetALargeRevisionTogetherShareOneCopy(t *testing.T) {
 	if err := shareLargeRevision(newFixture(t, 0), sharedBytes); err != nil {
 		t.Error(err)
@@ -217,6 +221,7 @@ func (f *fixture) compactAll() {
 	f.Do(&pb.CompactionRequest{Revision: f.Revision()})
 }
 
+// Promises: watch-11.
 func TestATailOutlastsACompaction(t *testing.T) {
 	f, c, want := heldUpTail(t)
 	f.compactAll()

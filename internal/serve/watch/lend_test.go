@@ -93,6 +93,7 @@ func (f *fixture) stream(cross func()) (requests []request) {
 	return requests
 }
 
+// Promises: watch-6.
 func TestBacklogComesInOneRequestThatNoCompactionOvertakes(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(nobody)

@@ -12,6 +12,8 @@ import (
 )
 
 // Half of the holders lose what they watch. They end only once they are checked, which shows how far the checks have got.
+//
+// Promises: watch-10.
 func TestNarrowingAWidelyHeldRoleHoldsUpNoOtherWatch(t *testing.T) {
 	const machines = 4000
 	f := newFixture(t, 0)

@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+// Promises: watch-12.
 func TestLostPermissionEndsTheStreamBeforeTheNextEvent(t *testing.T) {
 	denied := rpctypes.ErrGRPCPermissionDenied
 	for name, change := range map[string]proto.Message{

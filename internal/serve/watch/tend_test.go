@@ -109,6 +109,8 @@ func TestPeersWithDifferentFloorsKeepNobodyWaiting(t *testing.T) {
 // While the replica lags, installs, replays and is cut off, and its peers stall,
 // die and compact, every watcher gets exactly the model's events or a true
 // "compacted". Whenever the leader is in reach, that needs no help from the file.
+//
+// Promises: watch-4.
 func TestWatchersOutliveTheirReplicasTroubles(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 )
 
+// Promises: swap-6.
 func TestCheckpointLastsWhileItIsReadAndGoesOnFromAnyPiece(t *testing.T) {
 	const limit = time.Second
 	r := newReplica(t, func(l *limits) { l.pinTime = limit })

@@ -37,6 +37,7 @@ func oldFile(t *testing.T) []byte {
 	return file
 }
 
+// Promises: disk-8.
 func TestDamagedOldFileIsNeverConverted(t *testing.T) {
 	intact := oldFile(t)
 	forEachHarm(t, func(t *testing.T, h harm) {

@@ -74,6 +74,7 @@ func (r *replica) expectDamageReported() {
 	expectError(r.t, "a checkpoint of a damaged file", err, vfs.ErrDamaged)
 }
 
+// Promises: disk-3.
 func TestReadOfDamageIsAnErrorAndNeverAWrongAnswer(t *testing.T) {
 	forEachHarm(t, func(t *testing.T, h harm) {
 		r := healthyReplica(t)
@@ -109,6 +110,7 @@ func TestFlushOntoDamageFailsWithoutACrash(t *testing.T) {
 	r.expectDamageReported()
 }
 
+// Promises: disk-3.
 func TestDamagedFileIsNeverSent(t *testing.T) {
 	forEachHarm(t, func(t *testing.T, h harm) {
 		r := healthyReplica(t)
@@ -174,6 +176,7 @@ func TestDefragmentationDoesNotLaunderDamage(t *testing.T) {
 	r.expectDamageReported()
 }
 
+// Promises: disk-11.
 func TestFailedReadIsNotDamage(t *testing.T) {
 	r := healthyReplica(t)
 	r.beforeRead.Store(new(func() error { return syscall.EIO }))

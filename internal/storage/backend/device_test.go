@@ -76,6 +76,8 @@ func TestOpenReadsLittleOfTheFile(t *testing.T) {
 
 // The system reports a write that it has dropped only once, and that may be an
 // earlier extent of the cleaner's. The next sync succeeds, and a root would name the extent.
+//
+// Promises: disk-8.
 func TestWriteThatAFullDiskDropsIsNeverCommitted(t *testing.T) {
 	r := healthyReplica(t)
 	r.view.Load().base.file.device.writeBack = func(int64, int64) error { return syscall.ENOSPC }

@@ -195,6 +195,8 @@ func TestBackendMatchesAModel(t *testing.T) {
 
 // Readers check whole states while everything else happens at once. Under the
 // race detector this is the test of the package's locking.
+//
+// Promises: read-2.
 func TestConcurrentReadsEachSeeOneState(t *testing.T) {
 	r := newReplica(t, func(l *limits) {
 		l.flushEvery, l.scrubEvery, l.sweepBytes = time.Millisecond, time.Millisecond, 64<<10

@@ -19,6 +19,8 @@ func bytesFromDisk() (n int64) {
 }
 
 // The kernel's copy of a file stays right whatever becomes of the disk's.
+//
+// Promises: disk-9.
 func TestScrubReadsTheDiskThoughTheFileIsInMemory(t *testing.T) {
 	r, d := coldReplica(t)
 	before := bytesFromDisk()

@@ -47,6 +47,7 @@ func TestCrashAtEachStepRestartsOnTheOldStateOrTheNew(t *testing.T) {
 	restartsOn(1000)
 }
 
+// Promises: swap-1.
 func TestInstalledFileKeepsTheSnapshotsIndex(t *testing.T) {
 	r := newReplica(t)
 	r.applyTo(300) // never flushed
@@ -80,6 +81,7 @@ func TestCompactionUnfinishedInTheSnapshotIsFinishedByTheReceiver(t *testing.T) 
 	r.expect(1000)
 }
 
+// Promises: swap-2.
 func TestDefragmentationAfterASnapshotsCommitPointLeavesItInForce(t *testing.T) {
 	r := newReplica(t)
 	r.applyTo(300)

@@ -75,6 +75,8 @@ func (r *busyReplica) awaitOldFlusher() {
 }
 
 // Failure 1: for a while two files are open, and a batch lands on the old one.
+//
+// Promises: write-1.
 func TestSwapLosesNoBatchToTheOldFile(t *testing.T) {
 	r := newBusyReplica(t)
 	staged := r.stage(snapshotAt(t, 2000, 1150))
@@ -118,6 +120,8 @@ func TestSwapLosesNoBatchToTheOldFile(t *testing.T) {
 
 // Failure 2: compaction and the swap wait for each other, or compaction ends up
 // removing revisions from the new file by the old file's floor.
+//
+// Promises: swap-2.
 func TestSwapNeitherWaitsForCompactionNorInheritsIt(t *testing.T) {
 	r := newBusyReplica(t)
 
@@ -155,6 +159,8 @@ func TestSwapNeitherWaitsForCompactionNorInheritsIt(t *testing.T) {
 
 // Failure 3: scans hold the old file and reads copy the write buffer, so that
 // the swap stalls reads or doubles memory.
+//
+// Promises: read-6.
 func TestSwapUnderScansStallsNoReadAndCopiesNothing(t *testing.T) {
 	const readers = 20_000
 	r := newBusyReplica(t)

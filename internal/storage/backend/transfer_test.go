@@ -5,6 +5,7 @@ import (
 	"testing"
 )
 
+// Promises: swap-6.
 func TestYoungerBackupNeverExpiresATransfer(t *testing.T) {
 	r := newReplica(t, func(l *limits) { l.pinnedBytes, l.sweepBytes = 0, 1<<20 })
 	pinAndReplace := func(pinned func(*Checkpoint)) *Checkpoint {

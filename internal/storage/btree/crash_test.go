@@ -27,6 +27,7 @@ func (f *fixture) survivor(device *memoryDevice, step vfs.Step, states ...model)
 	f.t.Fatalf("a power cut before %s left commit %d, and the last to return was %d", step, s.Label()[0], states[0].label[0])
 }
 
+// Promises: disk-7.
 func TestPowerCutAtEveryWriteAndSync(t *testing.T) {
 	eachSeed(t, func(f *fixture) {
 		committed, steps := f.model.clone(), map[vfs.Step]bool{}

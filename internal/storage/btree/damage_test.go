@@ -58,6 +58,7 @@ func smallFile(t *testing.T) *fixture {
 	return f
 }
 
+// Promises: disk-4.
 func TestEveryFlippedBitIsFoundOrHarmless(t *testing.T) {
 	t.Parallel()
 	f, found := smallFile(t), 0
@@ -79,6 +80,8 @@ func TestEveryFlippedBitIsFoundOrHarmless(t *testing.T) {
 
 // Each write of a commit is lost, whole or a sector of it, or lands somewhere else.
 // The file has been cleaned, so what stays in its place is an older extent.
+//
+// Promises: disk-4.
 func TestLostAndMisplacedWritesAreFound(t *testing.T) {
 	eachSeed(t, func(f *fixture) {
 		for range 8 {
@@ -163,6 +166,7 @@ func TestShortFileIsDamage(t *testing.T) {
 	}
 }
 
+// Promises: disk-11.
 func TestFailedReadIsNotDamage(t *testing.T) {
 	f := smallFile(t)
 	errDisk := errors.New("input/output error")

@@ -54,6 +54,7 @@ func spotted(t *testing.T) *fixture {
 	return f
 }
 
+// Promises: disk-8.
 func TestWriteThatIsReportedLostOnlyLaterIsNeverCommitted(t *testing.T) {
 	t.Parallel()
 	for dropped := 1; dropped <= 3; dropped++ {

@@ -13,6 +13,8 @@ import (
 )
 
 // However a batch comes to be acknowledged, its loss after a power cut is damage.
+//
+// Promises: disk-5.
 func TestAcknowledgedBatchIsNeverTakenForTorn(t *testing.T) {
 	for name, acknowledge := range map[string]func(t *testing.T, dir string, d *fault.Disk, l *Log) *Log{
 		"by a sync": func(t *testing.T, _ string, _ *fault.Disk, l *Log) *Log {
@@ -53,6 +55,7 @@ func TestAcknowledgedBatchIsNeverTakenForTorn(t *testing.T) {
 	}
 }
 
+// Promises: disk-5.
 func TestUnmarkedBatchIsDurableAndItsLossIsDamageOnceItIsMarked(t *testing.T) {
 	for _, marked := range []bool{false, true} {
 		dir, d := faulttest.New(t)

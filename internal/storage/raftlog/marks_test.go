@@ -10,6 +10,8 @@ import (
 )
 
 // Without the marks, a log that has lost its end would pass for whole.
+//
+// Promises: disk-5.
 func TestLostMarksAreDamage(t *testing.T) {
 	for name, lose := range map[string]func(marks []byte) []byte{
 		"deleted":        nil,

@@ -119,6 +119,7 @@ func tear(t *rapid.T, data []byte, start, end int64) []byte {
 	return data
 }
 
+// Promises: disk-3.
 func TestEveryFlippedByteIsDamage(t *testing.T) {
 	dir := t.TempDir()
 	l := open(t, dir)

@@ -72,6 +72,7 @@ func TestTornBatchAmongOldBytesIsDroppedWhole(t *testing.T) {
 	})
 }
 
+// Promises: disk-5.
 func TestLossesAmongOldBytesAreDamage(t *testing.T) {
 	for name, c := range map[string]struct{ later, marked bool }{"the last batch, marked": {false, true}, "an earlier batch, unmarked": {true, false}} {
 		t.Run(name, func(t *testing.T) {
@@ -129,6 +130,7 @@ func wantDigests(t failer, l *Log, entries []*raftpb.Entry) {
 	}
 }
 
+// Promises: disk-6.
 func TestDamageBehindASummaryIsFoundAfterTheStart(t *testing.T) {
 	dir, want := summarized(t)
 	edit(t, segmentPath(dir, 2), func(data []byte) []byte { data[firstFrame+500]++; return data })
@@ -166,6 +168,7 @@ func TestWrongSummaryIsPassedOver(t *testing.T) {
 	}
 }
 
+// Promises: disk-6.
 func TestSummariesHideNoLoss(t *testing.T) {
 	for name, lose := range map[string]func(dir string) error{
 		"a segment":            func(dir string) error { return os.Remove(segmentPath(dir, 2)) },
