@@ -74,7 +74,6 @@ Fifty seeds of the simulator passed, with about 250 planned switches and 100 for
 
 - A forced promotion verifies and hashes each file with the ports closed, so it takes as long as `accept`. It was not timed on a large file.
 - A founder that is a few entries behind takes a whole file. The standby's replicas could level their logs first.
-- The peer messages are JSON, since they carry the record as the file and the identity store it.
 - Untested: a client certificate as the login, a standby of more than three, and the recoveries that end in `accept` or in a restore of a standby's disk. Nobody but its author, a model, has read the code.
 
 ## An open failure

@@ -2,7 +2,6 @@ package region
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -57,7 +56,7 @@ func (a *Agent) serveCard(context.Context, peer.Identity, []byte) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(own)
+	return encodeCard(own)
 }
 
 // survey returns the cards of those that answer under their names, and are of this store. This replica may be among them.
@@ -76,15 +75,15 @@ func (a *Agent) survey(ctx context.Context, lists ...[]state.Member) []card {
 	return those(cards, func(c card) bool { return c.Name != "" })
 }
 
-func (a *Agent) ask(ctx context.Context, m state.Member) (c card, _ error) {
+func (a *Agent) ask(ctx context.Context, m state.Member) (card, error) {
 	if peer.Overlap(m.PeerURLs, a.PeerURLs) {
 		return a.card()
 	}
 	reply, err := a.call(ctx, m.PeerURLs, peer.CallRegionCard, nil)
-	if err == nil {
-		err = json.Unmarshal(reply, &c)
+	if err != nil {
+		return card{}, err
 	}
-	return c, err
+	return decodeCard(reply)
 }
 
 // call tries a replica's URLs in turn.

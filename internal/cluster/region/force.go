@@ -3,7 +3,6 @@ package region
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -84,7 +83,10 @@ func draft(next state.Regions, cards []card) (order join.Promotion, loss Loss) {
 
 // pledgeAll takes this replica last, since it then stops.
 func (o operator) pledgeAll(ctx context.Context, order join.Promotion) error {
-	body, _ := json.Marshal(order) // strings and numbers cannot fail
+	body, err := encodePromotion(order)
+	if err != nil {
+		return err
+	}
 	var calls errgroup.Group
 	for name, urls := range order.Founders {
 		if name == o.Name {
@@ -104,8 +106,8 @@ func (o operator) pledgeAll(ctx context.Context, order join.Promotion) error {
 }
 
 func (a *Agent) servePledge(_ context.Context, _ peer.Identity, body []byte) ([]byte, error) {
-	var order join.Promotion
-	if err := json.Unmarshal(body, &order); err != nil {
+	order, err := decodePromotion(body)
+	if err != nil {
 		return nil, err
 	}
 	return nil, a.pledge(order)

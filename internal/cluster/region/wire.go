@@ -1,0 +1,86 @@
+package region
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/cluster/region/regionpb"
+	"github.com/swapline/swapline/internal/state"
+)
+
+func encodeCard(c card) ([]byte, error) {
+	return proto.Marshal(&regionpb.Card{
+		Name: c.Name, Region: c.Region, PeerUrls: c.PeerURLs, Store: uint64(c.Store), Cluster: c.Cluster,
+		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, SilenceNanos: int64(c.Silence),
+		Regions: packRegions(c.Regions), Members: convert(c.Members, packMember), Applied: c.Applied, Revision: c.Revision,
+	})
+}
+
+func decodeCard(body []byte) (card, error) {
+	var c regionpb.Card
+	err := proto.Unmarshal(body, &c)
+	return card{
+		Name: c.Name, Region: c.Region, PeerURLs: c.PeerUrls, Store: state.StoreID(c.Store), Cluster: c.Cluster,
+		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, Silence: time.Duration(c.SilenceNanos),
+		Regions: unpackRegions(c.Regions), Members: convert(c.Members, unpackMember), Applied: c.Applied, Revision: c.Revision,
+	}, err
+}
+
+func encodePromotion(order join.Promotion) ([]byte, error) {
+	founder := func(name string) *regionpb.Member {
+		return &regionpb.Member{Name: name, PeerUrls: order.Founders[name]}
+	}
+	return proto.Marshal(&regionpb.Promotion{Regions: packRegions(order.Regions), Founders: convert(slices.Sorted(maps.Keys(order.Founders)), founder)})
+}
+
+func decodePromotion(body []byte) (join.Promotion, error) {
+	var p regionpb.Promotion
+	err := proto.Unmarshal(body, &p)
+	order := join.Promotion{Regions: unpackRegions(p.Regions), Founders: map[string][]string{}}
+	for _, m := range p.Founders {
+		order.Founders[m.Name] = m.PeerUrls
+	}
+	return order, err
+}
+
+func packRegions(r state.Regions) *regionpb.Regions {
+	region := func(r state.Region) *regionpb.Region {
+		return &regionpb.Region{Name: r.Name, Replicas: convert(r.Replicas, packMember)}
+	}
+	takeover := func(t state.Takeover) *regionpb.Takeover {
+		return &regionpb.Takeover{Cluster: t.Cluster, Region: t.Region, AtUnixMicros: t.At}
+	}
+	return &regionpb.Regions{Serial: r.Serial, Primary: region(r.Primary), Standby: region(r.Standby), Switching: r.Switching, Takeovers: convert(r.Takeovers, takeover)}
+}
+
+func unpackRegions(r *regionpb.Regions) state.Regions {
+	region := func(r *regionpb.Region) state.Region {
+		return state.Region{Name: r.GetName(), Replicas: convert(r.GetReplicas(), unpackMember)}
+	}
+	takeover := func(t *regionpb.Takeover) state.Takeover {
+		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros}
+	}
+	return state.Regions{
+		Serial: r.GetSerial(), Primary: region(r.GetPrimary()), Standby: region(r.GetStandby()), Switching: r.GetSwitching(), Takeovers: convert(r.GetTakeovers(), takeover),
+	}
+}
+
+// packMember leaves out what only the member's own leader needs.
+func packMember(m state.Member) *regionpb.Member {
+	return &regionpb.Member{Id: m.ID, Name: m.Name, PeerUrls: m.PeerURLs, ClientUrls: m.ClientURLs, Learner: m.Learner}
+}
+
+func unpackMember(m *regionpb.Member) state.Member {
+	return state.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner}
+}
+
+func convert[From, To any](items []From, one func(From) To) (converted []To) {
+	for _, item := range items {
+		converted = append(converted, one(item))
+	}
+	return converted
+}
