@@ -19,7 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -104,7 +104,7 @@ func waitsByDesign(method string) bool {
 // changed logs a change that was made, or may have been.
 func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, attrs ...slog.Attr) {
 	text := "made a change"
-	switch err = replica.AsStatus(err); status.Code(err) {
+	switch err = refusal.AsStatus(err); status.Code(err) {
 	case codes.OK:
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		text, attrs = "may have made a change", append(attrs, clipped("error", status.Convert(err).Message()))

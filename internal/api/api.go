@@ -34,6 +34,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/guard"
@@ -122,7 +123,7 @@ func Serve(ctx context.Context, opts Options) error {
 		s.streams.close(rpctypes.ErrGRPCStopped)
 		s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped) // those that were on their way
 	}).Stop()
-	deadline, stop := s.replica.Grace(drainTimeout)
+	deadline, stop := s.replica.Shutdown().Grace(drainTimeout)
 	defer stop()
 	front.Shutdown(deadline)
 	err = group.Wait()
@@ -236,14 +237,14 @@ func (s *server) commit(ctx context.Context, c state.Credential, request proto.M
 	if err := s.guard.Admit(ctx, &ticket, c, request); err != nil {
 		return nil, err
 	}
-	reply, err := s.replica.Write(ctx, c, request)
+	reply, err := s.replica.Requests().Commit(ctx, c, request)
 	s.guard.End(&ticket, err)
 	return reply, err
 }
 
 func signed[R response](s *server, reply proto.Message, err error) (none R, _ error) {
 	if err != nil {
-		return none, replica.AsStatus(err)
+		return none, refusal.AsStatus(err)
 	}
 	typed := reply.(R)
 	s.sign(typed.GetHeader())
@@ -253,7 +254,7 @@ func signed[R response](s *server, reply proto.Message, err error) (none R, _ er
 // sign names this replica in a header, even if a peer gave the answer. Every reply
 // passes through it, so it is also where its revision becomes part of the present.
 func (s *server) sign(header *pb.ResponseHeader) {
-	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Identity()
+	header.ClusterId, header.MemberId, header.RaftTerm = s.replica.Self().Identity()
 	s.reads.ShowRevision(header.Revision)
 }
 

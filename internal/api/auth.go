@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cores"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -26,7 +26,7 @@ type authService struct {
 }
 
 func newAuthService(s *server) authService {
-	return authService{server: s, gate: token.NewGate(max(1, cores.Most()/2), s.replica.Throttle().Strained, s.replica.HoldsUpRenewals)}
+	return authService{server: s, gate: token.NewGate(max(1, cores.Most()/2), s.replica.Throttle().Strained, s.replica.Leases().Holders.Enter)}
 }
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
@@ -45,7 +45,7 @@ func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthen
 	credential := s.credential(ctx)
 	view, err := s.reads.PinLinearizable(ctx)
 	if err != nil {
-		return nil, replica.AsStatus(err)
+		return nil, refusal.AsStatus(err)
 	}
 	if view == nil {
 		err = s.gate.CheckBy(ctx, login.Name, func(ctx context.Context) (err error) {
@@ -60,7 +60,7 @@ func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthen
 		err = s.gate.Check(ctx, login.Name, attempt)
 	}
 	if err != nil {
-		return nil, replica.AsStatus(err)
+		return nil, refusal.AsStatus(err)
 	}
 	return &pb.AuthenticateResponse{Header: s.header(revision), Token: attempt.Answer}, nil
 }
@@ -89,7 +89,7 @@ func (s authService) UserChangePassword(ctx context.Context, request *pb.AuthUse
 // writePassword hashes only for root, so that no stranger takes the slots from logins.
 func writePassword[R response](ctx context.Context, s authService, request proto.Message) (none R, _ error) {
 	if err := s.reads.MayAdminister(ctx, s.credential(ctx)); err != nil {
-		return none, replica.AsStatus(err)
+		return none, refusal.AsStatus(err)
 	}
 	if reply, taken, err := s.replica.Migration().Forward(ctx, s.credential(ctx), request); taken { // etcd takes no hash
 		return signed[R](s.server, reply, err)

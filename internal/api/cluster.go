@@ -9,7 +9,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/datadir"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -24,7 +24,7 @@ func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRe
 	if err == nil && s.discovers() {
 		list.Members, err = s.endpoints(ctx)
 	} else if err == nil {
-		err = s.replica.SettleMembers(ctx)
+		err = s.replica.Members().Settle(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -81,9 +81,9 @@ func (s clusterService) change(ctx context.Context, change state.MemberChange) (
 	// The log has the last word. But the leader vets a change before that, and a stranger must learn nothing from its refusals.
 	credential := s.credential(ctx)
 	if err := s.reads.MayChangeMembers(ctx, credential); err != nil {
-		return nil, replica.AsStatus(err)
+		return nil, refusal.AsStatus(err)
 	}
-	members, err := s.replica.ChangeMembers(ctx, credential, change)
+	members, err := s.replica.Members().Change(ctx, credential, change)
 	s.observer.changedMember(rpc.StreamOf(ctx), change, err)
 	return wireMembers(members), err
 }

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -65,7 +65,7 @@ func (d *drainer) begin(_ any, ctx context.Context, decode func(any) error, _ gr
 		return nil, status.Errorf(codes.InvalidArgument, "swapline: clients can be moved over at most %v", MaxDrainTime)
 	}
 	if err := d.reads.MayAdminister(ctx, d.credential(ctx)); err != nil {
-		return nil, replica.AsStatus(err)
+		return nil, refusal.AsStatus(err)
 	}
 	if now := d.state(); !now.Begun && now.Obstacle != "" {
 		return nil, status.Error(codes.FailedPrecondition, "swapline: "+now.Obstacle)
@@ -93,7 +93,7 @@ func (d *drainer) run(ctx context.Context) {
 	case over := <-d.asked:
 		d.log.Info("draining", "over", over)
 		d.stopping.Store(true)
-		d.replica.HandOver()
+		d.replica.Shutdown().HandOver()
 		d.front.Dismiss(ctx, over, d.streams.sendAway)
 		// What is left after that, such as a wait for a lock, fares as at any stop.
 		for began := time.Now(); d.front.Calls() > 0 && time.Since(began) < drainTimeout && wait.Sleep(ctx, drainPoll); {

@@ -53,7 +53,7 @@ func (h healthService) status(service string) *grpc_health_v1.HealthCheckRespons
 	switch {
 	case service != "":
 		reply.Status = grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
-	case h.stopping.Load() || h.replica.Healthy(read.Serializable) != nil:
+	case h.stopping.Load() || h.replica.Self().Healthy(read.Serializable) != nil:
 		reply.Status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
 	return reply
@@ -105,7 +105,7 @@ func (s *server) httpHandler(others http.Handler) *http.ServeMux {
 		"/livez": {{"serializable_read", func() error { return nil }}},
 		"/readyz": {
 			{"data_corruption", s.checkNotCorrupt},
-			{"serializable_read", func() error { return s.replica.Current(read.Serializable) }},
+			{"serializable_read", func() error { return s.replica.Self().Current(read.Serializable) }},
 			{"linearizable_read", s.checkLinearizable},
 			{"non_learner", s.checkNotLearner},
 		},
@@ -156,7 +156,7 @@ func (s *server) whyUnhealthy(excusedAlarms []string, serializable bool) string 
 		return "RAFT NO LEADER"
 	}
 	if err = cmp.Or(err, s.checkNotLeaving()); err == nil {
-		err = s.replica.Healthy(consistencyOf(serializable))
+		err = s.replica.Self().Healthy(consistencyOf(serializable))
 	}
 	if err != nil {
 		return "RANGE ERROR:" + rpctypes.ErrorDesc(err)
@@ -208,14 +208,14 @@ func (s *server) checkNotCorrupt() error {
 }
 
 func (s *server) checkLinearizable() error {
-	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Standstill()); reason != nil {
+	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Self().Standstill()); reason != nil {
 		return reason
 	}
-	return s.replica.Current(read.Linearizable)
+	return s.replica.Self().Current(read.Linearizable)
 }
 
 func (s *server) checkNotLearner() error {
-	if s.replica.Status().Learner {
+	if s.replica.Self().Status().Learner {
 		return errors.New("not supported for learner")
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/pump"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/lease"
 	"github.com/swapline/swapline/internal/state"
@@ -116,7 +116,7 @@ func (k *keepAliveStream) endOn(err error) {
 	if errors.Is(err, lease.ErrCannotRenew) && clients.Of(k.call).ReopensKeepAlives && k.shortest.Swap(0) != 0 {
 		k.call.EndAndSendAway(err, absentAfter, k.replica.Renewer().Failing)
 	} else if err != nil {
-		k.call.End(replica.AsStatus(err))
+		k.call.End(refusal.AsStatus(err))
 	}
 }
 

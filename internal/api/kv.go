@@ -16,7 +16,7 @@ type kvService struct {
 
 func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	if isHealthCheck(request) {
-		if err := s.replica.Healthy(read.Linearizable); err != nil {
+		if err := s.replica.Self().Healthy(read.Linearizable); err != nil {
 			return nil, err
 		}
 		request.Serializable = true // the file has just been found current

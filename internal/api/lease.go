@@ -28,7 +28,7 @@ func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRe
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	reply, err := s.replica.TimeToLive(ctx, s.credential(ctx), request)
+	reply, err := s.replica.Leases().TTLs.TimeToLive(ctx, s.credential(ctx), request)
 	return signed[*pb.LeaseTimeToLiveResponse](s.server, reply, err)
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/memory"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -25,7 +25,7 @@ func (s adminService) order(ctx context.Context, command state.Command, logged .
 	if err := s.authorizeRoot(ctx); err != nil { // the log has the last word
 		return admin.None{}, err
 	}
-	err := replica.AsStatus(s.replica.Writes().Commit(ctx, command).Err)
+	err := refusal.AsStatus(s.replica.Writes().Commit(ctx, command).Err)
 	s.observer.changed(activity.Accounts, rpc.StreamOf(ctx), err, logged...)
 	return admin.None{}, err
 }
@@ -53,7 +53,7 @@ func (s adminService) listQuotas(ctx context.Context, _ admin.None) (json.RawMes
 	}
 	reply, err := s.reads.Read(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), state.ListQuotas(), read.Linearizable)
 	if err != nil {
-		return nil, replica.AsStatus(err)
+		return nil, refusal.AsStatus(err)
 	}
 	return state.QuotaReport(reply), nil
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/wait"
@@ -259,7 +259,7 @@ func (s lockService) withdraw(ctx context.Context, c contender) {
 	lasting, cancel := pastCaller(ctx)
 	defer cancel()
 	// It goes past the guard, whose refusal would keep everyone else waiting. If it fails, the lease ends the key.
-	_, _ = s.replica.Write(lasting, s.credential(ctx), leave)
+	_, _ = s.replica.Requests().Commit(lasting, s.credential(ctx), leave)
 }
 
 // pastCaller returns a context in which a write finishes even if the caller has left.
@@ -274,7 +274,7 @@ func patiently[R response](ctx context.Context, s *server, request proto.Message
 			return reply, err
 		}
 	}
-	return none, replica.ErrDisputed
+	return none, refusal.ErrDisputed
 }
 
 // contenders asks for the oldest or the youngest key under a name.

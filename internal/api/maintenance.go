@@ -12,7 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/node/backup"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 )
@@ -24,7 +24,7 @@ type maintenanceService struct {
 
 // authorizeRoot guards a call that concerns this replica alone.
 func (s *server) authorizeRoot(ctx context.Context) error {
-	return replica.AsStatus(s.reads.MayAdminister(ctx, s.credential(ctx)))
+	return refusal.AsStatus(s.reads.MayAdminister(ctx, s.credential(ctx)))
 }
 
 func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
@@ -36,13 +36,13 @@ func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest)
 
 func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
 	if err := s.reads.MayObserve(ctx, s.credential(ctx)); err != nil {
-		return nil, replica.AsStatus(err)
+		return nil, refusal.AsStatus(err)
 	}
 	alarms, err := s.localAlarms()
 	if err != nil {
 		return nil, err
 	}
-	now := s.replica.Status()
+	now := s.replica.Self().Status()
 	reply := &pb.StatusResponse{
 		Header:  s.header(now.Revision),
 		Version: etcdVersion, StorageVersion: etcdClusterVersion, DowngradeInfo: &pb.DowngradeInfo{},
@@ -75,8 +75,8 @@ func hashLocal[R response](ctx context.Context, s *server, request proto.Message
 	if err := s.authorizeRoot(ctx); err != nil {
 		return none, err
 	}
-	if s.replica.Partial() {
-		return none, replica.ErrPartial
+	if s.replica.Self().Partial() {
+		return none, refusal.ErrPartial
 	}
 	reply, err := s.reads.Inspect(ctx, request)
 	return signed[R](s, reply, err)
@@ -86,7 +86,7 @@ func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequ
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	err := s.replica.Defragment(ctx, s.credential(ctx))
+	err := s.replica.File().Defragment(ctx, s.credential(ctx))
 	if s.observer.changed(activity.Maintenance, rpc.StreamOf(ctx), err); err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLead
 	if err := s.authorizeRoot(ctx); err != nil {
 		return nil, err
 	}
-	err := s.replica.MoveLeader(ctx, request.TargetID)
+	err := s.replica.Members().MoveLeader(ctx, request.TargetID)
 	if s.observer.changed(activity.Members, rpc.StreamOf(ctx), err, hexID("member", request.TargetID)); err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if err := s.authorizeRoot(ctx); err != nil {
 		return err
 	}
-	checkpoint, err := s.replica.Checkpoint(ctx)
+	checkpoint, err := s.replica.File().Checkpoint(ctx)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -49,10 +49,10 @@ func (s *server) check(call *rpc.Stream) error {
 		call.SendAway(nextAttempt(call), func() bool { return s.replica.Verdict().ForCall(health.AfterLogin) == health.Redirect })
 	}
 	if verdict.ForCall(health.Data) == health.Redirect && needsState(call) { // a peer's answer would only be the other side's
-		return replica.ErrDisputed
+		return refusal.ErrDisputed
 	}
-	if s.replica.Outdated() && needsState(call) && !waitsForStart(call) {
-		return replica.ErrOutdated
+	if s.replica.Self().Outdated() && needsState(call) && !waitsForStart(call) {
+		return refusal.ErrOutdated
 	}
 	if err := s.replica.Migration().Refusal(); err != nil && needsState(call) {
 		return err

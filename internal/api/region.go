@@ -6,27 +6,55 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/cluster/region"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
+var errMigrating = status.Error(codes.FailedPrecondition, "swapline: finish the migration from etcd first")
+
 func (s adminService) region(ctx context.Context, order admin.RegionOrder) (report region.Report, _ error) {
-	caller, err := s.callerOf(ctx, order)
+	err := s.mayOrder(ctx, order)
 	if err == nil {
-		report, err = s.replica.Regions().Order(ctx, caller, order.Order)
+		report, err = s.replica.Regions().Obey(ctx, order.Order)
 	}
-	return report, replica.AsStatus(err)
+	return report, refusal.AsStatus(err)
+}
+
+// mayOrder goes by this replica's own file, since some orders are for a cluster without a leader.
+func (s adminService) mayOrder(ctx context.Context, order admin.RegionOrder) error {
+	presented := s.credential(ctx)
+	if s.replica.Self().Blank() { // a blank file has no users, and would let anybody
+		return read.ErrBehind
+	}
+	if order.Verb.NeedsLeader() {
+		if err := s.replica.Self().Current(read.Linearizable); err != nil {
+			return err
+		}
+	}
+	caller, err := s.callerOf(ctx, presented, order)
+	if err != nil {
+		return err
+	}
+	if err := s.reads.MayAdministerHere(ctx, caller); err != nil {
+		return err
+	}
+	if order.Verb == region.Register && s.replica.Migration().Active() {
+		return errMigrating
+	}
+	return nil
 }
 
 // callerOf checks an order's password by this replica's own file. That holds for the one call.
-func (s adminService) callerOf(ctx context.Context, order admin.RegionOrder) (state.Credential, error) {
-	presented := s.credential(ctx)
-	if err := s.replica.Regions().Prepare(order.Verb); err != nil || order.User == "" {
-		return presented, err
+func (s adminService) callerOf(ctx context.Context, presented state.Credential, order admin.RegionOrder) (state.Credential, error) {
+	if order.User == "" {
+		return presented, nil
 	}
 	view := s.replica.PinLocal()
 	attempt, err := auth.BeginLogin(view, presented, &pb.InternalAuthenticateRequest{Name: order.User, Password: string(order.Password)})

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -72,7 +72,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 
 func (s *server) scan(ctx context.Context, scan read.Scan, send func(state.Piece) error) error {
 	scan.Credential, scan.Consistency, scan.Claim = s.credential(ctx), consistencyOf(scan.Request.Serializable), rpc.StreamOf(ctx).Claim()
-	return replica.AsStatus(s.reads.ScanInTurn(ctx, scan, send))
+	return refusal.AsStatus(s.reads.ScanInTurn(ctx, scan, send))
 }
 
 func (s *server) appendSummary(b []byte, at state.Cursor) []byte {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/watch"
@@ -44,7 +45,7 @@ func (s *streams) serve(ctx context.Context, handler func() error) error {
 		return err
 	}
 	defer s.remove(call)
-	return replica.AsStatus(handler())
+	return refusal.AsStatus(handler())
 }
 
 // park is serve for a stream that is mostly idle: see [rpc.Stream.Park].

@@ -13,7 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/admin"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/wait"
@@ -69,7 +69,7 @@ func (s *sampler) top(ctx context.Context, request admin.TopRequest) (reply admi
 		return reply, err
 	}
 	if err := s.replica.Watches().Census(ctx, taken.countWatches); err != nil {
-		return reply, replica.AsStatus(err)
+		return reply, refusal.AsStatus(err)
 	}
 	if err := s.authorizeRoot(ctx); err != nil { // the caller may have lost the role meanwhile
 		return reply, err

@@ -22,8 +22,8 @@ const (
 
 func (s *server) upgradeService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{ServiceName: upgradeServiceName, Methods: []grpc.MethodDesc{
-		{MethodName: "Hold", Handler: s.steering(s.replica.HoldVersion)},
-		{MethodName: "Finish", Handler: s.steering(s.replica.FinishUpgrade)},
+		{MethodName: "Hold", Handler: s.steering(s.replica.Upgrade().Hold)},
+		{MethodName: "Finish", Handler: s.steering(s.replica.Upgrade().Finish)},
 	}}
 }
 

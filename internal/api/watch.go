@@ -17,7 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/memory"
-	"github.com/swapline/swapline/internal/replica"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/state"
@@ -69,13 +69,13 @@ func waitsForStart(call *rpc.Stream) bool {
 }
 
 func (s *server) mayWatch(call *rpc.Stream) bool {
-	return !s.tokens.Unsure(tokenOf(call)) && s.replica.Watches().Ready() && !s.replica.Outdated()
+	return !s.tokens.Unsure(tokenOf(call)) && s.replica.Watches().Ready() && !s.replica.Self().Outdated()
 }
 
 func (s *server) awaitReady(ctx context.Context, call *rpc.Stream) error {
 	for !s.mayWatch(call) {
 		if s.replica.Verdict().ForCall(health.Data) == health.Redirect {
-			return replica.ErrDisputed
+			return refusal.ErrDisputed
 		}
 		if !wait.Sleep(ctx, readyPoll) {
 			return status.FromContextError(ctx.Err()).Err()
@@ -169,7 +169,7 @@ func (s watchSink) SendPart(events [][]byte) error {
 	return nil
 }
 
-func (s watchSink) End(err error) { s.call.End(replica.AsStatus(err)) }
+func (s watchSink) End(err error) { s.call.End(refusal.AsStatus(err)) }
 
 func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
 

@@ -30,12 +30,12 @@ func TestAuthenticationClosesAPeerPortThatNobodyAskedFor(t *testing.T) {
 	defer func() { stop(); storetest.Must(t, <-stopped) }()
 	write := func(requests ...proto.Message) {
 		for _, request := range requests {
-			_, err := r.Write(ctx, state.Server, request)
+			_, err := r.Requests().Commit(ctx, state.Server, request)
 			storetest.Must(t, err)
 		}
 	}
 	open := func() bool {
-		conn, err := net.Dial("tcp", r.listeners[0].Addr().String())
+		conn, err := net.Dial("tcp", r.port.Listeners()[0].Addr().String())
 		return err == nil && conn.Close() == nil
 	}
 

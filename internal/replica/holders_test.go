@@ -55,11 +55,11 @@ func TestNoLeaseExpiresWhileHoldersQueueAtAReadReplica(t *testing.T) {
 	t.Parallel()
 	voter := runHere(t)
 	reader := runHere(t, voter.config.PeerURLs...)
-	ended := reader.HoldsUpRenewals()
-	_, err := voter.Write(t.Context(), state.Server, &pb.LeaseGrantRequest{ID: 1, TTL: 2})
+	ended := reader.Leases().Holders.Enter()
+	_, err := voter.Requests().Commit(t.Context(), state.Server, &pb.LeaseGrantRequest{ID: 1, TTL: 2})
 	storetest.Must(t, err)
 	gone := func() bool {
-		_, timed := voter.timers.Remaining(1)
+		_, timed := voter.Leases().Expiry.Timers.Remaining(1)
 		return !timed
 	}
 	if time.Sleep(5 * time.Second); gone() {

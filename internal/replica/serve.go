@@ -2,119 +2,133 @@ package replica
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
+	"sync/atomic"
+	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/cluster/raftnode"
-	"github.com/swapline/swapline/internal/node/snapshot"
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/migrate"
+	"github.com/swapline/swapline/internal/serve/admit"
+	"github.com/swapline/swapline/internal/serve/congestion"
+	"github.com/swapline/swapline/internal/serve/guard"
+	"github.com/swapline/swapline/internal/serve/leasing"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/serve/readindex"
+	"github.com/swapline/swapline/internal/serve/token"
+	"github.com/swapline/swapline/internal/serve/watch"
+	"github.com/swapline/swapline/internal/serve/watchpeer"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/trouble"
+	"github.com/swapline/swapline/internal/upkeep"
 )
 
-// callHandler answers one kind of call from another replica.
-type callHandler func(ctx context.Context, body []byte) ([]byte, error)
+// servingParts answer clients.
+type servingParts struct {
+	memory     *memory.Pool
+	throttle   admit.Throttle
+	congestion *congestion.Detector
+	guard      *guard.Guard
+	forwarded  *prometheus.CounterVec
 
-// servePeers registers what this replica does for others.
-func (r *Replica) servePeers() {
-	for method, handler := range map[peer.Method]callHandler{
-		peer.CallRead:          r.reads.ServeRead,
-		peer.CallReadKeys:      r.reads.ServeKeyReads,
-		peer.CallScan:          r.reads.ServeScan,
-		peer.CallEndScan:       r.reads.ServeEndScan,
-		peer.CallOutside:       r.lendOutside,
-		peer.CallReply:         r.writes.ServeReply,
-		peer.CallFate:          r.writes.ServeFate,
-		peer.CallTimers:        renewals{r}.lendTimers,
-		peer.CallHoldersQueue:  r.holders.serve,
-		peer.CallBranch:        r.census.ServeBranch,
-		peer.CallCensus:        r.census.Serve,
-		peer.CallTimeline:      r.Times.Serve,
-		peer.CallReport:        r.serveReport,
-		peer.CallExposure:      r.serveExposure,
-		peer.CallRenew:         r.forLeader(renewals{r}.serveIDs),
-		peer.CallKeepAlives:    r.forLeader(renewals{r}.serveKeepAlives),
-		peer.CallReadIndex:     r.forLeader(r.serveReadIndex),
-		peer.CallWrite:         r.forLeader(r.settling(r.writes.Serve)),
-		peer.CallTimeToLive:    r.forLeader(r.serveTimeToLive),
-		peer.CallEtcd:          r.forLeader(r.settling(r.migration.serveForward)),
-		peer.CallEtcdIndex:     r.forLeader(r.migration.serveIndex),
-		peer.CallMigrate:       r.forLeader(r.migration.serveOrder),
-		peer.CallChangeMembers: r.forLeader(r.settling(r.serveChangeMembers)),
-	} {
-		if r.Partial() && method != peer.CallReport { // it must never pass for a replica with a whole file
-			continue
-		}
-		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {
-			if from.Cluster == 0 || from.Cluster != r.store.Identity().Cluster {
-				return nil, raftnode.ErrNotLeader
-			}
-			if method != peer.CallReadIndex {
-				defer r.sifter.Answered(from.Member)
-			}
-			return handler(ctx, body)
-		})
-	}
-	r.donor = snapshot.NewDonor(snapshot.DonorOptions{
-		Backend: r.store.Backend, Ready: r.mayDonate, Logger: r.config.Logger, Metrics: r.config.Metrics,
-		Term: func() uint64 { return r.store.Log.HardState().GetTerm() },
+	indexes   *readindex.Source
+	reads     *read.Reader
+	log       *write.Cluster
+	writes    *write.Path
+	requests  *write.Requests
+	migration *migrate.Router
+	leases    leasing.Leases
+	watches   *watch.Hub
+	borrower  *watchpeer.Borrower
+	tokens    atomic.Pointer[token.Keeper]
+}
+
+func (r *Replica) wireReads() {
+	c := r.config
+	r.memory = memory.NewPool(memory.Budget(memory.ClientBytes))
+	r.forwarded = metric.In(c.Metrics).Counters("swapline_forwarded_requests_total", "Requests that this replica passed to another.", "kind")
+	r.congestion = &congestion.Detector{Routes: r.routes, Health: r.health, Throttle: &r.throttle, HeartbeatInterval: c.HeartbeatInterval}
+	r.indexes = readindex.NewSource(readindex.Options{
+		Store: r.store, Routes: r.routes, Leader: r.leader, Health: r.health, Verdict: r.monitor.Verdict, Node: r.node, Follower: r.follower, Metrics: c.Metrics,
 	})
-	if r.Partial() {
-		return
-	}
-	r.network.Handle(peer.Events, r.lendEvents)
-	r.network.Handle(peer.Snapshot, func(ctx context.Context, conn *peer.Conn) {
-		_ = r.donor.Serve(ctx, conn) // both ends have logged it
+	r.reads = read.New(r.life, read.Options{
+		Store: r.store, Held: c.Prefixes.Spans(), Verdict: r.monitor.Verdict, Network: r.network, Upstream: r.indexes, Load: r.congestion, Memory: r.memory,
+		ReadReplica: c.readReplica, ElectionTimeout: c.ElectionTimeout, Thrift: r.leader.Thrift(), Forwarded: r.forwarded.WithLabelValues("read"), Metrics: c.Metrics,
 	})
 }
 
-// mayDonate waits until this replica's file is as new as a peer needs.
-func (r *Replica) mayDonate(ctx context.Context, minIndex uint64) error {
-	if !r.reads.Reaches(ctx, minIndex, r.config.ElectionTimeout) {
-		return errors.New("this replica is behind too")
+func (r *Replica) wireWrites() (err error) {
+	c := r.config
+	r.log = &write.Cluster{Store: r.store, Network: r.network, Leader: r.leader, Node: r.node, Health: r.health, Verdict: r.monitor.Verdict}
+	r.quota = upkeep.NewQuota(r.forUpkeep(), c.Quota, c.KeepAllHistory)
+	r.writes = write.New(write.Options{
+		Courier: r.leader.Courier, Upstream: r.log, Witnesses: r.log, Quota: r.quota, Memory: r.memory, Spacing: r.leader.WriteSpacing(),
+		File: write.StoreFile{Store: r.store}, Ledger: r.store.Applier.Ledger(),
+		CommitTime: r.leader.CommitTime, Speed: func() (entry, commit time.Duration) { return r.node.Speed() }, // only a leader asks
+		SmallJobs: c.SmallJobs, Show: r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.forwarded.WithLabelValues("write"),
+		Throttled: metric.In(c.Metrics).Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor or the network."),
+	})
+	r.guard = guard.New(guard.Options{
+		Pin: r.store.Backend.Pin, Partial: r.store.Partial(), Metrics: c.Metrics,
+		Try: func(ctx context.Context, caller state.Credential, req proto.Message) error {
+			if r.migration.Active() { // etcd decides
+				return nil
+			}
+			_, err := r.reads.Read(ctx, caller, req, read.Linearizable)
+			return err
+		},
+	})
+	r.migration, err = migrate.NewRouter(migrate.RouterOptions{
+		Options: migrate.Options{
+			Source: c.MigrateFrom, Voter: !c.readReplica, Store: r.store, Routes: r.routes,
+			Propose: r.writes.Propose, MayEnableAuth: r.port.MayEnableAuth, Logger: c.Logger, Metrics: c.Metrics,
+			ReadIndex: func(ctx context.Context) (uint64, error) { return r.indexes.Committed(ctx, 1, batch.Prompt) },
+		},
+		Leader: r.leader, Timeout: write.Limit(c.ElectionTimeout), Show: r.reads.ShowIndex, MayAdminister: r.reads.MayAdminister,
+	})
+	if err != nil {
+		return err
 	}
+	r.indexes.Mirror = r.migration
+	r.requests = &write.Requests{Path: r.writes, Store: r.store, Divert: r.migration.Forward, MayEnableAuth: r.port.MayEnableAuth}
 	return nil
 }
 
-func (r *Replica) forLeader(handler callHandler) callHandler {
-	return func(ctx context.Context, body []byte) ([]byte, error) {
-		if len(body) == 0 || !r.takes(body[0]) {
-			return nil, raftnode.ErrNotLeader
-		}
-		if body[0]&relaxed != 0 {
-			ctx = batch.WithPace(ctx, batch.Relaxed)
-		}
-		return handler(ctx, body[1:])
-	}
+func (r *Replica) wireLeases() {
+	c := r.config
+	r.leases = leasing.New(leasing.Options{
+		Store: r.store, Network: r.network, Routes: r.routes, Leader: r.leader, Peers: r.peers, Health: r.health, Verdict: r.monitor.Verdict,
+		Node: r.node, Reads: r.reads, Writes: r.writes, Log: r.log, Migration: r.migration,
+		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger, Metrics: c.Metrics,
+	})
 }
 
-// serveReadIndex refuses a read replica that compared its history with an earlier run's, since
-// a rollback may have given the index another meaning. Earlier releases name no run. A partial replica adds its ID.
-func (r *Replica) serveReadIndex(ctx context.Context, body []byte) ([]byte, error) {
-	var run uint64
-	if _, err := binary.Decode(body, binary.BigEndian, &run); err == nil && run != 0 && run != r.feeds.Run {
-		return nil, raftnode.ErrNotLeader
-	}
-	if err := r.migration.Refusal(); err != nil { // a new read replica cannot know that yet
-		return nil, err
-	}
-	index, err := r.reads.AwaitIndex(batch.PaceOf(ctx))
-	if len(body) >= 16 && err == nil {
-		index, err = r.milestoneFor(ctx, binary.BigEndian.Uint64(body[8:]), index)
-	}
-	return r.store.History().Recent().DigestedAt(index).Append(binary.BigEndian.AppendUint64(nil, index)), err
+func (r *Replica) wireWatches() {
+	c := r.config
+	r.watches = watch.NewHub(watch.Options{
+		Pin: r.store.Backend.Pin, Held: c.Prefixes.Spans(), Ready: r.reads.CaughtUp, Revision: r.reads.Revision, Index: r.reads.Index, MayRead: r.reads.MayRead,
+		LostRevision: r.store.Dir.LostRevision(), ProgressInterval: c.WatchProgressInterval, Memory: r.memory, Logger: c.Logger, Metrics: c.Metrics,
+	})
+	r.store.Receiver.GiveWayTo(r.watches.MakingUp)
+	r.borrower = watchpeer.NewBorrower(watchpeer.BorrowerOptions{
+		Store: r.store, Network: r.network, Routes: r.routes, Reads: r.reads, Helper: r.indexes.Helper, Verdict: r.monitor.Verdict,
+	})
 }
 
-func (r *Replica) serveTimeToLive(ctx context.Context, body []byte) ([]byte, error) {
-	c, req, err := state.Command(body).Decode()
-	if err != nil {
-		return nil, err
+// NewTokenKeeper returns a keeper that reports through this replica. The caller runs it.
+func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
+	wall := trouble.Wall
+	if clockError := r.config.ClockError; clockError != nil {
+		wall = func() time.Time { return trouble.Wall().Add(clockError()) }
 	}
-	ttl, ok := req.(*pb.LeaseTimeToLiveRequest)
-	if !ok {
-		return nil, errors.New("not a request for a lease's time to live")
-	}
-	return r.timeToLive(ctx, c, ttl).AppendBinary(nil)
+	keeper := token.NewKeeper(token.Options{
+		TTL: ttl, Pin: r.store.Backend.Pin, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: wall,
+		Member: func() uint64 { return r.store.Identity().Member }, Borrow: r.leases.Holders.BorrowToken,
+	})
+	r.tokens.Store(keeper)
+	return keeper
 }

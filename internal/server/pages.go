@@ -18,7 +18,7 @@ const maxScrapes = 8
 func (s Server) pages(r *replica.Replica, registry *prometheus.Registry) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
-	status.Mount(mux, r.SurveyAll)
+	status.Mount(mux, r.Surveyor().All)
 	if s.Settings.EnablePprof {
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

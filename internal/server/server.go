@@ -123,9 +123,9 @@ func (s Server) serve(ctx context.Context, options api.Options) error {
 		select {
 		case <-ctx.Done():
 			s.Logger.Info("stopping")
-			r.HandOver()
+			r.Shutdown().HandOver()
 		case <-r.Regions().Reopening():
-			r.HandOver()
+			r.Shutdown().HandOver()
 		case <-serving.Done():
 		}
 		return nil

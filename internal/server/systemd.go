@@ -43,7 +43,7 @@ func (s Server) tellSystemd(ctx context.Context, r *replica.Replica) {
 // awaitJoin waits until the replica is healthy. It gives up if ctx ends, or if there is no leader for long.
 func (s Server) awaitJoin(ctx context.Context, r *replica.Replica) (joined bool) {
 	patience := leaderlessElections * time.Duration(s.Settings.ElectionTimeout) * time.Millisecond
-	for led := time.Now(); r.Healthy(read.Linearizable) != nil; {
+	for led := time.Now(); r.Self().Healthy(read.Linearizable) != nil; {
 		if r.Verdict().HasLeader {
 			led = time.Now()
 		}

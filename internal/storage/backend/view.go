@@ -37,6 +37,13 @@ func (h *Handle) Pin() *View {
 	}
 }
 
+// Mark returns that of the published view.
+func (h *Handle) Mark() Mark {
+	view := h.Pin()
+	defer view.Release()
+	return view.Mark()
+}
+
 // Retain adds a pin to a view that the caller has pinned.
 func (v *View) Retain() { v.pins.Add(1) }
 

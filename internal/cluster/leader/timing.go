@@ -1,0 +1,46 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+)
+
+const (
+	// One way to the leader has this long before a relay is tried too, if replicas are close and disks are quick.
+	// A read round then has the time for one relay, and a lease of 3 s for two.
+	leastReadRelayDelay    = 100 * time.Millisecond
+	leastRenewalRelayDelay = 300 * time.Millisecond
+	// congestedRelayDelay replaces both while most voters are late, since a second call would only add to the load.
+	congestedRelayDelay = 2 * time.Second
+	// spareInterval is how often a read replica that renews leases chooses its spare voter again.
+	spareInterval = time.Second
+	// syncsInACommit allows for the sync that is running, the commit's own, and one to spare.
+	syncsInACommit = 3
+	// tripsWithMove allows a read replica a commit, and a move to another upstream in the middle of it.
+	tripsWithMove = 6
+)
+
+// CommitTime returns how long the disks and the round trips make any commit take from here.
+func (c *Caller) CommitTime() time.Duration {
+	trips := 2 * c.opts.Routes.Distance()
+	if c.opts.ReadReplica {
+		trips = tripsWithMove * c.opts.FeedRoundTrip()
+	}
+	return trips + syncsInACommit*c.opts.Health.SyncTime()
+}
+
+func (c *Caller) readRelayDelay() time.Duration {
+	return c.relayDelay(leastReadRelayDelay, health.LateRounds)
+}
+
+func (c *Caller) renewalRelayDelay() time.Duration {
+	return c.relayDelay(leastRenewalRelayDelay, health.LateRenewals) + syncsInACommit*c.opts.Health.SyncTime()
+}
+
+func (c *Caller) relayDelay(least time.Duration, late health.Delay) time.Duration {
+	if c.opts.Health.Late(late) == health.AtMost {
+		least = congestedRelayDelay
+	}
+	return max(least, c.opts.Routes.Distance()*5/4)
+}

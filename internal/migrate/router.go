@@ -1,0 +1,179 @@
+package migrate
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/leader"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// RouterOptions connects a Router to its replica.
+type RouterOptions struct {
+	Options
+	Leader *leader.Caller
+	// Timeout is how long a write may take before its outcome counts as unknown.
+	Timeout time.Duration
+	// Show is told an index before any client of this replica hears of it.
+	Show func(index uint64)
+	// MayAdminister returns nil if the caller is root.
+	MayAdminister func(context.Context, state.Credential) error
+}
+
+// A Router is what the rest of a replica sees of a migration. It takes each request to the leader's [Migration].
+type Router struct {
+	opts  RouterOptions
+	local *Migration
+}
+
+// NewRouter returns why the replica must not start with its settings, if it must not.
+func NewRouter(o RouterOptions) (*Router, error) {
+	local, err := New(o.Options)
+	if err != nil {
+		return nil, err
+	}
+	return &Router{o, local}, local.Observe()
+}
+
+// Local returns this replica's Migration, which the caller runs and shows each change of the state.
+func (r *Router) Local() *Migration { return r.local }
+
+// Renew is [Migration.Renew], for the leader.
+func (r *Router) Renew(ctx context.Context, all []state.KeepAlive, commit func() state.Result) state.Result {
+	return r.local.Renew(ctx, all, commit)
+}
+
+// Active reports whether etcd may still decide.
+func (r *Router) Active() bool { return r.local.Active() }
+
+// Refusal returns why clients cannot be served yet, or nil.
+func (r *Router) Refusal() error {
+	if r.local.Blank() {
+		return ErrCopying
+	}
+	return nil
+}
+
+// Forward has etcd carry out a request, and reports false if that is this cluster's own business.
+func (r *Router) Forward(ctx context.Context, c state.Credential, req proto.Message) (_ proto.Message, taken bool, _ error) {
+	if _, alarm := req.(*pb.AlarmRequest); !r.Active() || alarm {
+		return nil, false, nil
+	}
+	result := r.forward(ctx, c, req)
+	r.opts.Show(result.Index)
+	return result.Reply, !errors.Is(result.Err, ErrOver), result.Err
+}
+
+func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Message) (result state.Result) {
+	ctx, cancel := context.WithTimeout(ctx, r.opts.Timeout)
+	defer cancel()
+	err := r.opts.Leader.Courier.Run(ctx, route.Errand{
+		Here: func(ctx context.Context) error {
+			result = r.local.Forward(ctx, c, req)
+			return result.Err
+		},
+		There: func(ctx context.Context, to peer.Address) error {
+			command, err := state.ForEtcd(c, req)
+			if err == nil {
+				result, err = r.opts.Leader.Sending(peer.CallEtcd, batch.Prompt, command)(ctx, to)
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return state.Result{Err: refusal.AsStatus(err)}
+	}
+	return result
+}
+
+// ServeForward answers [peer.CallEtcd].
+func (r *Router) ServeForward(ctx context.Context, body []byte) ([]byte, error) {
+	c, req, err := state.Command(body).Decode()
+	if err != nil {
+		return nil, err
+	}
+	result := r.forward(ctx, c, req)
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	return result.AppendBinary(nil)
+}
+
+// Index returns an index that covers every write that etcd has acknowledged. A read
+// replica needs none, since it has its read indexes from a voter's rounds.
+func (r *Router) Index(ctx context.Context) (uint64, error) {
+	if r.local.Blank() || !r.opts.Voter {
+		return 0, nil
+	}
+	result, err := r.askIndex(ctx)
+	return result.Index, err
+}
+
+func (r *Router) askIndex(ctx context.Context) (state.Result, error) {
+	return route.Ask(ctx, r.opts.Leader.Courier, route.Query[state.Result]{
+		Here: func(ctx context.Context) (result state.Result, err error) {
+			result.Index, err = r.local.Index(ctx)
+			return result, err
+		},
+		There: r.opts.Leader.Sending(peer.CallEtcdIndex, batch.Prompt, nil),
+	})
+}
+
+// ServeIndex answers [peer.CallEtcdIndex].
+func (r *Router) ServeIndex(ctx context.Context, _ []byte) ([]byte, error) {
+	result, err := r.askIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return result.AppendBinary(nil)
+}
+
+// Order has the leader carry out a [Order], and returns its [Report]. Both are in JSON.
+// The status needs no right, since nobody can log in while users are being copied or etcd is down.
+func (r *Router) Order(ctx context.Context, c state.Credential, encoded []byte) ([]byte, error) {
+	if decodeOrder(encoded).Verb != Status {
+		if err := r.Refusal(); err != nil {
+			return nil, err
+		}
+		if err := r.opts.MayAdminister(ctx, c); err != nil {
+			return nil, refusal.AsStatus(err)
+		}
+	}
+	return r.ServeOrder(ctx, encoded)
+}
+
+// decodeOrder gives a malformed order no verb, for which the leader refuses it.
+func decodeOrder(encoded []byte) (order Order) {
+	if json.Unmarshal(encoded, &order) != nil {
+		return Order{}
+	}
+	return order
+}
+
+// ServeOrder answers [peer.CallMigrate].
+func (r *Router) ServeOrder(ctx context.Context, encoded []byte) (reply []byte, _ error) {
+	err := r.opts.Leader.Courier.Run(ctx, route.Errand{
+		Patience: 3 * r.opts.Leader.Courier.ElectionTimeout,
+		Here: func(ctx context.Context) error {
+			report, err := r.local.Obey(ctx, decodeOrder(encoded))
+			if err == nil {
+				reply, err = json.Marshal(report)
+			}
+			return err
+		},
+		There: func(ctx context.Context, to peer.Address) (err error) {
+			reply, err = r.opts.Leader.Call(ctx, to, peer.CallMigrate, append(r.opts.Leader.Header(batch.Prompt), encoded...))
+			return err
+		},
+	})
+	return reply, refusal.AsStatus(err)
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/leader"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/write"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// A Shutdown lets a replica stop without costing the cluster an election, or a client its answer.
+type Shutdown struct {
+	life   context.Context
+	stop   context.CancelCauseFunc
+	node   *raftnode.Node // nil on a read replica
+	health *health.Judge
+	routes *route.Table
+	writes *write.Path
+	logger *slog.Logger
+
+	// unsettled counts each write that another replica waits for.
+	unsettled wait.Group
+	// began is when Grace was first called.
+	began atomic.Pointer[time.Time]
+}
+
+// HandOver tells the others that this replica is leaving, and passes on the lead if it has it.
+func (s *Shutdown) HandOver() {
+	s.health.SetLeaving(true)
+	if s.node == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.life, handOverTimeout+handOverTrips*s.routes.Distance())
+	defer cancel()
+	if err := s.node.Succession.HandOver(ctx); err != nil {
+		s.logger.Warn("could not hand over the lead", "error", err)
+	}
+}
+
+// Grace returns a context that ends once a stopping replica has waited that long for the calls
+// that it has taken. Writes among them may be waiting for a job, so the time counts from its end.
+func (s *Shutdown) Grace(limit time.Duration) (_ context.Context, stop func()) {
+	s.began.CompareAndSwap(nil, new(time.Now()))
+	return s.writes.Grace(limit, s.began.Load().Add(jobTimeout))
+}
+
+// waitsFor marks a call that cannot be repeated, so that settle waits for it.
+func (s *Shutdown) waitsFor(handler leader.Handler) leader.Handler {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		if !s.unsettled.Enter() {
+			return nil, raftnode.ErrNotLeader
+		}
+		defer s.unsettled.Leave()
+		return handler(ctx, body)
+	}
+}
+
+// settle refuses further writes from other replicas, and waits for those that
+// it has taken. What a leader proposed just before it handed over is committed
+// by its successor, and only this replica can tell the clients so.
+func (s *Shutdown) settle() {
+	grace, stop := s.Grace(settleTimeout + handOverTrips*s.routes.Distance())
+	defer stop()
+	defer context.AfterFunc(grace, func() { s.stop(nil) })()
+	s.unsettled.Close()
+	s.writes.AwaitFetched(s.life)
+}

@@ -1,0 +1,17 @@
+package replica
+
+import "time"
+
+const (
+	// handOverTimeout and settleTimeout bound what a replica adds to its own shutdown.
+	handOverTimeout = 2 * time.Second
+	settleTimeout   = 2 * time.Second
+	// handOverTrips round trips are added to each: the successor catches up, is elected and commits.
+	handOverTrips = 3
+	// jobTimeout is how long a job can put off a shutdown. All of it then fits in the 30 s that Kubernetes allows.
+	jobTimeout = 18 * time.Second
+	// resignBeats heartbeats carry an outvoted replica's hash to the others before it stops, so that they report it too.
+	resignBeats = 3
+	// keyCountAge is how long a count of the keys is kept, since the status page gathers all metrics several times a second.
+	keyCountAge = 5 * time.Second
+)

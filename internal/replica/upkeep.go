@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/cluster/members"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/region"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/archive"
+	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/report"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/serve/write"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/status"
+	"github.com/swapline/swapline/internal/upkeep"
+)
+
+// upkeepParts work in the background, or for operators.
+type upkeepParts struct {
+	// Times knows when the store had which revision.
+	Times upkeep.Timekeeper
+
+	audit       *upkeep.Audit
+	quota       *upkeep.Quota
+	upgrade     *upkeep.Steering
+	housekeeper *upkeep.Housekeeper
+	members     *members.Changer
+	regions     *region.Agent
+	// archiver is nil unless a read replica keeps an archive.
+	archiver *archive.Archiver
+
+	self     *report.Self
+	census   *census.Census
+	surveyor *report.Surveyor
+}
+
+func (r *Replica) forUpkeep() upkeep.Replica {
+	propose := func(ctx context.Context, command state.Command) error { return r.writes.ProposeChore(ctx, command) }
+	return upkeep.Replica{Store: r.store, Leading: r.leader.Leading, Propose: propose, Logger: r.config.Logger, Metrics: r.config.Metrics}
+}
+
+// wireAudit comes early, since the source of entries carries the hashes.
+func (r *Replica) wireAudit() {
+	c := r.config
+	r.audit = upkeep.NewAudit(r.forUpkeep(), upkeep.AuditOptions{
+		Interval:    c.AuditInterval,
+		Resign:      r.resign,
+		Build:       func() string { return fmt.Sprint(c.Version, " ", compat.Newest) },
+		Withdraw:    func() { r.watches.MoveAll(refusal.ErrDisputed) },
+		AnyDisputed: func() bool { return r.node != nil && r.node.AnyDisputed() },
+		Cleared:     func() uint64 { return r.node.Cleared() },
+		Attached:    func() bool { return r.follower.Attached() },
+		Ballots: func(own raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) {
+			if c.readReplica {
+				return r.follower.Ballots(own)
+			}
+			return r.node.Ballots(own)
+		},
+	})
+}
+
+func (r *Replica) wireUpkeep() error {
+	c := r.config
+	r.self = &report.Self{Name: c.Name, QuotaBytes: c.Quota, Store: r.store, Routes: r.routes, Reads: r.reads, Node: r.node, Refusal: r.migration.Refusal}
+	r.members = &members.Changer{
+		Self:  state.Member{Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs},
+		Store: r.store, Peers: r.peers, Routes: r.routes, Leader: r.leader, Node: r.node, Timeout: write.Limit(c.ElectionTimeout), Show: r.reads.ShowIndex,
+	}
+	r.upgrade = &upkeep.Steering{
+		Upgrade: upkeep.NewUpgrade(r.forUpkeep(), func(ctx context.Context) status.Cluster { return r.surveyor.Members(ctx) }, c.HoldVersion),
+		Current: func() error { return r.self.Current(read.Linearizable) },
+		Store:   r.store, MayAdminister: r.reads.MayAdminister, Commit: r.requests.CommitAndApply,
+	}
+	if err := r.wireArchive(); err != nil {
+		return fmt.Errorf("--archive: %w", err)
+	}
+	r.wireRegions()
+	r.wireReports()
+	r.wireChores()
+	return nil
+}
+
+// wireArchive is for a read replica, which then keeps its log until the archive has it.
+func (r *Replica) wireArchive() (err error) {
+	c := r.config
+	if c.Archive == "" || r.follower == nil {
+		return nil
+	}
+	r.archiver, err = archive.Open(archive.Options{
+		Dir: c.Archive, Retention: c.ArchiveRetention, Store: r.store, Recall: r.follower.Recall, Logger: c.Logger, Metrics: c.Metrics,
+		Ready:     func() bool { return r.self.Status().Ready && !r.store.Disputed() },
+		Committed: func() (uint64, error) { return r.reads.AwaitIndex(batch.Relaxed) },
+	})
+	if err == nil {
+		r.follower.Hold = r.archiver.Hold
+	}
+	return err
+}
+
+func (r *Replica) wireRegions() {
+	c := r.config
+	working := r.health.InTouch
+	if r.follower != nil {
+		working = func() bool { return r.follower.Position().Current }
+	}
+	r.regions = region.New(region.Options{
+		Name: c.Name, Region: c.Region, PeerURLs: c.PeerURLs, Store: r.store, Network: r.network, Node: r.node, Outpost: r.outpost,
+		Working: working, Commit: r.requests.CommitAndApply, Stop: r.stop, Logger: c.Logger,
+	})
+}
+
+func (r *Replica) wireReports() {
+	c := r.config
+	taker := &report.CensusTaker{
+		Fixed: census.Card{Name: c.Name, Zone: c.Place.Zone, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, ReadReplica: c.readReplica, Prefixes: c.Prefixes},
+		Store: r.store, Peers: r.peers, Routes: r.routes, Health: r.health, Reads: r.reads, Follower: r.follower, Watches: &r.ResumableWatches,
+	}
+	r.census = census.New(census.Options{Own: taker.Card, Below: r.feeds.Cards, Ask: taker.Ask})
+	r.surveyor = &report.Surveyor{Store: r.store, Peers: r.peers, Census: r.census, Own: &report.Account{
+		Self: r.self, Version: c.Version, Place: c.Place, Health: r.health, Quota: r.quota, Upgrade: r.upgrade.Upgrade,
+		Archiver: r.archiver, Expiry: r.leases.Expiry, Gatherer: c.Gatherer,
+	}}
+}
+
+func (r *Replica) wireChores() {
+	c, self := r.config, r.forUpkeep()
+	r.Times.Store = r.store
+	r.Times.InTouch = func() bool { return r.node != nil && r.health.Following() }
+	r.Times.AskOthers = func(ctx context.Context, take func(time.Time, []byte)) {
+		for _, a := range r.peers.AskOthers(ctx, peer.CallTimeline) {
+			if a.Err == nil {
+				take(a.At, a.Reply)
+			}
+		}
+	}
+	chores := []upkeep.Chore{
+		r.members.Publish, r.upgrade.Upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
+		self.NameStore, r.Times.Tend,
+	}
+	if c.readReplica && !r.store.Partial() { // the list is of disks that a store could be restored from
+		chores = append(chores, upkeep.Enrolment{Replica: self, Name: c.Name, URL: c.PeerURLs[0], Commit: r.writes.Commit}.Tend)
+	}
+	r.housekeeper = &upkeep.Housekeeper{
+		Replica: self, Chores: chores, Audit: r.audit, Upgrade: r.upgrade.Upgrade, CaughtUp: r.reads.CaughtUp, Outdated: r.self.Outdated,
+		UpToDate: func() bool { return r.reads.AwaitRound(batch.Prompt).Here },
+	}
+}

@@ -1,0 +1,58 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/swapline/swapline/internal/cluster/follow"
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/members"
+	"github.com/swapline/swapline/internal/node/snapshot"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Duties says what the cluster still needs a replica for.
+type Duties struct {
+	Store   *store.Store
+	Peers   members.Peers
+	Health  *health.Judge
+	Leading func() bool
+	Feeds   *follow.Server
+	Donor   *snapshot.Donor
+}
+
+// Vital returns why the cluster would have no fit majority without this replica, or "".
+func (d Duties) Vital() string {
+	self := d.Store.Identity().Member
+	voters := slices.DeleteFunc(slices.Clone(d.Peers.Known()), func(m state.Member) bool { return m.Learner })
+	if !slices.ContainsFunc(voters, func(m state.Member) bool { return m.ID == self }) {
+		return ""
+	}
+	var unfit []string
+	for _, m := range voters {
+		if m.ID != self && !d.Health.IsFit(m.ID) {
+			unfit = append(unfit, m.Name)
+		}
+	}
+	switch {
+	case len(voters) < 3:
+		return "a cluster of under three voters needs each of them"
+	case len(voters)-1-len(unfit) <= len(voters)/2:
+		return fmt.Sprintf("a majority needs this voter while %q are down, behind or draining", unfit)
+	}
+	return ""
+}
+
+// Left returns what a replica that has handed over still does for the others, or "".
+func (d Duties) Left() string {
+	switch {
+	case d.Leading():
+		return "it still leads"
+	case d.Feeds.Downstreams() > 0:
+		return "it still feeds read replicas"
+	case d.Donor.Hold() != store.NoHold:
+		return "it is sending its file to another replica"
+	}
+	return d.Vital()
+}

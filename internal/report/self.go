@@ -1,0 +1,130 @@
+// Package report says how a running replica and its cluster are doing, for health checks,
+// `swapline status` and drains. It changes nothing. Package status has the formats and shows them.
+package report
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/snapshot"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+var (
+	errNoVote  = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
+	errRelayed = status.Error(codes.Unavailable, "swapline: this replica reaches the leader only through a peer")
+)
+
+// Self says what this replica is, and whether it can serve.
+type Self struct {
+	Name       string
+	QuotaBytes int64
+	Store      *store.Store
+	Routes     *route.Table
+	Reads      *read.Reader
+	// Node is nil on a read replica.
+	Node *raftnode.Node
+	// Refusal returns why no client of the cluster can be served yet, or nil.
+	Refusal func() error
+}
+
+// Status is a replica's account of itself. Applied and Revision come from one view.
+type Status struct {
+	Name            string
+	Cluster, Member uint64
+	Leader, Term    uint64
+	Learner         bool
+	ReadReplica     bool
+	// Ready is false until the replica has caught up once.
+	Ready bool
+
+	Committed, Applied           uint64
+	Revision                     int64
+	FileBytes, InUseBytes, Quota int64
+
+	// Transfer is the file on its way here, and Swaps are the recent ones.
+	Transfer snapshot.Progress
+	Swaps    []backend.Event
+}
+
+// Status needs no other replica.
+func (r *Self) Status() Status {
+	id, mark := r.Store.Identity(), r.Store.Backend.Mark()
+	way, _ := r.Routes.Get()
+	s := Status{
+		Name: r.Name, Cluster: id.Cluster, Member: id.Member, Leader: way.Leader, Term: way.Term,
+		ReadReplica: r.Node == nil, Ready: r.Reads.CaughtUp() && !r.Outdated() && r.Refusal() == nil,
+		Committed: mark.Index, Applied: mark.Index, Revision: mark.Revision, Quota: r.QuotaBytes,
+		Transfer: r.Store.Receiver.Progress(), Swaps: r.Store.Backend.History(),
+	}
+	s.FileBytes, s.InUseBytes = r.Store.Backend.Size()
+	if r.Node != nil {
+		member := r.Node.Status()
+		s.Term = max(s.Term, r.Store.Log.HardState().GetTerm()) // there is no route until raft runs
+		s.Committed, s.Learner = max(s.Committed, member.Committed), member.Learner
+	}
+	return s
+}
+
+// Partial reports whether this replica holds only some prefixes.
+func (r *Self) Partial() bool { return r.Store.Partial() }
+
+// Blank reports whether this replica has yet to apply anything.
+func (r *Self) Blank() bool { return r.Store.Applier.Applied() == 0 }
+
+// Outdated reports whether clients are to get [refusal.ErrOutdated]. A blank file says nothing of the cluster's version.
+func (r *Self) Outdated() bool {
+	return r.Store.Version() < compat.Oldest && r.Store.Identity().Cluster != 0 && !r.Blank()
+}
+
+// Current returns why this replica cannot answer such a read from its own file, if it cannot.
+func (r *Self) Current(consistency read.Consistency) error {
+	if r.Outdated() {
+		return refusal.ErrOutdated
+	}
+	if err := r.Refusal(); err != nil {
+		return err
+	}
+	return r.Reads.Current(consistency)
+}
+
+// Healthy returns nil if tools may count on this replica: it can answer from its own
+// file, and it votes if it is meant to. It takes no longer than a read of one key.
+func (r *Self) Healthy(consistency read.Consistency) error {
+	if err := r.Current(consistency); err != nil || r.Node == nil {
+		return err
+	}
+	if _, _, relayed := r.Routes.Relay(); relayed && consistency == read.Linearizable {
+		return errRelayed
+	}
+	members, _, err := r.Store.Members()
+	id := r.Store.Identity().Member
+	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == id && (!m.Learner || !m.WantsVote) }) {
+		return errNoVote
+	}
+	return refusal.AsStatus(err)
+}
+
+// Identity returns what goes into every response's header.
+func (r *Self) Identity() (cluster, member, term uint64) {
+	id := r.Store.Identity()
+	way, _ := r.Routes.Get()
+	return id.Cluster, id.Member, way.Term
+}
+
+// Standstill says why a majority that runs elects no leader, or returns nil.
+func (r *Self) Standstill() error {
+	if r.Node == nil {
+		return nil
+	}
+	return r.Node.Standstill()
+}

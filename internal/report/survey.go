@@ -1,0 +1,83 @@
+package report
+
+import (
+	"context"
+	"encoding/json"
+	"strconv"
+	"sync"
+
+	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/cluster/members"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/status"
+)
+
+// mostSurveyed bounds the read replicas that one survey asks, since anybody may start one. The rest are only named.
+const mostSurveyed = 128
+
+// A Surveyor collects the accounts of all replicas.
+type Surveyor struct {
+	Own    *Account
+	Store  *store.Store
+	Peers  members.Peers
+	Census *census.Census
+}
+
+// Members asks every member for its account of itself. It needs no leader.
+func (s *Surveyor) Members(ctx context.Context) status.Cluster {
+	var cluster status.Cluster
+	if id := s.Store.Identity().Cluster; id != 0 {
+		cluster.ID = strconv.FormatUint(id, 16)
+	}
+	if id := s.Store.FileStoreID(); id != 0 {
+		cluster.Store = id.String()
+	}
+	for _, a := range s.Peers.AskOthers(ctx, peer.CallReport) {
+		var report status.Replica
+		if a.Err != nil || json.Unmarshal(a.Reply, &report) != nil {
+			report = status.Replica{ID: strconv.FormatUint(a.From.ID, 16), Name: a.From.Name, Role: status.Unreachable}
+		}
+		cluster.Add(report)
+	}
+	cluster.Add(s.Own.report())
+	return cluster
+}
+
+// All is Members with the read replicas.
+func (s *Surveyor) All(ctx context.Context) status.Cluster {
+	others := make(chan []status.Replica, 1)
+	go func() { others <- s.readReplicas(ctx) }()
+	cluster := s.Members(ctx)
+	cluster.Add(<-others...)
+	return cluster
+}
+
+func (s *Surveyor) readReplicas(ctx context.Context) []status.Replica {
+	cards, err := s.Census.All(ctx)
+	if err != nil {
+		cards = s.Census.Branch()
+	}
+	var calls sync.WaitGroup
+	reports := make([]status.Replica, 0, len(cards))
+	for _, card := range cards[1:] {
+		if !card.ReadReplica {
+			continue
+		}
+		reports = append(reports, status.Replica{
+			ID: strconv.FormatUint(card.ID, 16), Name: card.Name, Role: status.ReadReplica, Zone: card.Zone, Partial: len(card.Prefixes) > 0, Unasked: true,
+		})
+		if named := &reports[len(reports)-1]; len(reports) <= mostSurveyed && len(card.PeerURLs) > 0 {
+			calls.Go(func() {
+				var report status.Replica
+				reply, err := s.Peers.Ask(ctx, state.Member{ID: card.ID, PeerURLs: card.PeerURLs}, peer.CallReport, nil)
+				if err == nil && json.Unmarshal(reply, &report) == nil {
+					*named = report
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return reports
+}

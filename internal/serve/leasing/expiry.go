@@ -1,0 +1,102 @@
+package leasing
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/leader"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/serve/lease"
+	"github.com/swapline/swapline/internal/serve/write"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Expiry times leases on a member. Only the leader ends them.
+type Expiry struct {
+	// Timers must be told of every applied batch and of every swap.
+	Timers *lease.Timers
+
+	store           *store.Store
+	network         *peer.Network
+	routes          *route.Table
+	leader          *leader.Caller
+	writes          *write.Path
+	electionTimeout time.Duration
+	logger          *slog.Logger
+	// hugeLease warns of a lease that cannot end yet.
+	hugeLease sync.Once
+}
+
+func newExpiry(o Options, late lateness, holders *Holders) *Expiry {
+	e := &Expiry{store: o.Store, network: o.Network, routes: o.Routes, leader: o.Leader, writes: o.Writes, electionTimeout: o.ElectionTimeout, logger: o.Logger}
+	e.Timers = lease.NewTimers(lease.TimerOptions{
+		Pin: o.Store.Backend.Pin, Slowdown: late.slowdown,
+		HasLeader:     func() bool { return o.Health.Quorate() && !o.Migration.Active() }, // etcd times its own leases
+		IsLeader:      func() bool { return o.Leader.Leading() && !holders.queueing() },
+		LateSomewhere: func() bool { return o.Health.Late(health.LateRenewals) != health.Nowhere },
+		Blindness:     blindBeats * o.HeartbeatInterval,
+		Progress:      func() (uint64, uint64) { return o.Store.Applier.Applied(), o.Node.Status().Committed },
+		Stamp:         e.stamp, Expire: e.expire, CountDown: o.Writes.ProposeChore, Logger: o.Logger, Metrics: o.Metrics,
+	})
+	e.Timers.Rebuild()
+	return e
+}
+
+func (e *Expiry) stamp(ctx context.Context, leases []state.LeaseStamp) error {
+	return e.writes.Propose(ctx, state.StampLeases(leases))
+}
+
+// expire ends leases. It is never forwarded: only the leader's timers count.
+func (e *Expiry) expire(ctx context.Context, stamps []state.LeaseStamp) error {
+	view := e.store.Backend.Pin()
+	commands, err := state.Expiries(view, stamps)
+	view.Release()
+	if err != nil {
+		return err
+	}
+	err = e.writes.Propose(ctx, commands...)
+	if errors.Is(err, write.ErrNeedsJobs) {
+		e.hugeLease.Do(func() {
+			e.logger.Warn("a lease has run out, but has too many keys to end below cluster version 4: finish the upgrade, or delete its keys in parts")
+		})
+	}
+	return err
+}
+
+// BorrowTimers runs until ctx ends. It asks only the leader, so that no lease gets less time than it would have had.
+func (e *Expiry) BorrowTimers(ctx context.Context) {
+	e.Timers.Borrow(ctx, func(ctx context.Context, request []byte) ([]byte, error) {
+		switch way, valid := e.routes.Get(); {
+		case e.store.Version() < compat.Fourth:
+			return nil, nil
+		case way.Leading: // or it has just woken, and only thinks so
+			select {
+			case <-valid.Done():
+			case <-ctx.Done():
+			}
+			return nil, raftnode.ErrNotLeader
+		case way.Upstream.URL == "":
+			return nil, raftnode.ErrNotLeader
+		default:
+			ctx, cancel := context.WithTimeout(ctx, e.electionTimeout+e.leader.CommitTime())
+			defer cancel()
+			return e.network.Call(ctx, way.Upstream, peer.CallTimers, request)
+		}
+	})
+}
+
+// LendTimers answers [peer.CallTimers]. A nil Expiry refuses, like any that does not lead.
+func (e *Expiry) LendTimers(ctx context.Context, request []byte) ([]byte, error) {
+	if e == nil || !e.leader.Leading() {
+		return nil, raftnode.ErrNotLeader
+	}
+	return e.Timers.Lend(ctx, request)
+}

@@ -1,0 +1,71 @@
+package leasing
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/members"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// Holders keeps every lease from expiring while clients that may hold some queue for a password's hash at
+// any replica. Only a live token with no proof of its password counts, and only until that has been hashed once.
+type Holders struct {
+	store    *store.Store
+	peers    members.Peers
+	member   bool
+	lateness lateness
+
+	waiting atomic.Int64
+	came    wait.Signal
+	heard   atomic.Pointer[time.Time]
+}
+
+// Enter is called as a client starts to wait for what it needs in order to renew its leases.
+func (h *Holders) Enter() (ended func()) {
+	late := func() {}
+	if h.member && h.store.Version() < compat.Fourth { // a leader of the third release only knows of lateness
+		late = h.lateness.watch()
+	}
+	h.waiting.Add(1)
+	h.came.Raise()
+	return func() {
+		h.waiting.Add(-1)
+		late()
+	}
+}
+
+// Run tells every member of this replica's queue, since any may come to lead.
+func (h *Holders) Run(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for {
+		select {
+		case <-h.came:
+		case <-ctx.Done():
+			return
+		}
+		for wait.Sleep(ctx, holdersPeriod) && h.waiting.Load() > 0 {
+			h.heard.Store(new(time.Now()))
+			for _, m := range h.peers.Others() {
+				calls.Go(func() { _, _ = h.peers.Ask(ctx, m, peer.CallHoldersQueue, nil) }) // it is said again
+			}
+		}
+	}
+}
+
+// Serve answers [peer.CallHoldersQueue].
+func (h *Holders) Serve(context.Context, []byte) ([]byte, error) {
+	h.heard.Store(new(time.Now()))
+	return nil, nil
+}
+
+func (h *Holders) queueing() bool {
+	heard := h.heard.Load()
+	return heard != nil && time.Since(*heard) < holdersHold
+}

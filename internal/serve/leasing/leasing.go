@@ -1,0 +1,82 @@
+// Package leasing connects leases to the cluster. Package lease batches keep-alives and times
+// leases. This one takes those batches to the leader's log, and ends the leases that run out.
+package leasing
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/leader"
+	"github.com/swapline/swapline/internal/cluster/members"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/metric"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/serve/write"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
+)
+
+// Options connects the parts of this package to their replica.
+type Options struct {
+	Store   *store.Store
+	Network *peer.Network
+	Routes  *route.Table
+	Leader  *leader.Caller
+	Peers   members.Peers
+	Health  *health.Judge
+	Verdict func() *health.Verdict
+	// Node is nil on a read replica.
+	Node   *raftnode.Node
+	Reads  *read.Reader
+	Writes *write.Path
+	// Log is the upstream of Writes.
+	Log       write.Upstream
+	Migration Migration
+
+	HeartbeatInterval, ElectionTimeout time.Duration
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Migration leaves the leases to etcd while it is active.
+type Migration interface {
+	Active() bool
+	Forward(context.Context, state.Credential, proto.Message) (reply proto.Message, taken bool, _ error)
+	// Renew calls commit unless etcd takes the keep-alives.
+	Renew(_ context.Context, _ []state.KeepAlive, commit func() state.Result) state.Result
+}
+
+// Leases are the parts of one replica that deal with leases.
+type Leases struct {
+	Renewals *Renewals
+	Holders  *Holders
+	TTLs     *TTLs
+	// Expiry is nil on a read replica.
+	Expiry *Expiry
+}
+
+// New returns the parts, each with the options that it needs. The caller runs them.
+func New(o Options) Leases {
+	late := lateness{o.Health, o.Routes}
+	metric.In(o.Metrics).GaugeFunc("swapline_lease_slowdown", "How many times slower than real time leases age, since renewals are late.",
+		func() float64 { return float64(late.slowdown()) })
+	l := Leases{
+		Renewals: newRenewals(o, late),
+		Holders:  &Holders{store: o.Store, peers: o.Peers, member: o.Node != nil, lateness: late, came: wait.NewSignal()},
+		TTLs:     &TTLs{store: o.Store, leader: o.Leader, reads: o.Reads, migration: o.Migration},
+	}
+	if o.Node != nil {
+		l.Expiry = newExpiry(o, late, l.Holders)
+		l.TTLs.timers = l.Expiry.Timers
+	}
+	return l
+}

@@ -1,0 +1,83 @@
+package leasing
+
+import (
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/leader"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/lease"
+	"github.com/swapline/swapline/internal/serve/write"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Renewals takes batches of keep-alives to the log.
+type Renewals struct {
+	// Renewer takes the keep-alives of this replica's clients, and of the replicas below it.
+	Renewer *lease.Renewer
+
+	leader     *leader.Caller
+	writes     *write.Path
+	migration  Migration
+	lateness   lateness
+	member     bool
+	forecaster forecaster
+}
+
+func newRenewals(o Options, late lateness) *Renewals {
+	r := &Renewals{
+		leader: o.Leader, writes: o.Writes, migration: o.Migration, lateness: late, member: o.Node != nil,
+		forecaster: forecaster{store: o.Store, routes: o.Routes, writes: o.Writes, log: o.Log},
+	}
+	options := lease.RenewerOptions{
+		Commit: r.commit, Verdict: o.Verdict, CommitTime: o.Leader.CommitTime, Spacing: o.Leader.RenewalSpacing(),
+		Logger: o.Logger, Metrics: o.Metrics,
+	}
+	if r.member {
+		options.LastCommit = func() time.Duration { return o.Leader.Renewals.Progress().Usual }
+	}
+	r.Renewer = lease.NewRenewer(options)
+	return r
+}
+
+// commit puts a batch of keep-alives into the log. Any replica but the leader hands
+// it to the next hop's renewer, so batches merge on the way up.
+func (r *Renewals) commit(ctx context.Context, all []state.KeepAlive, due time.Time) (state.Result, error) {
+	if r.member {
+		defer r.lateness.watch()()
+	} else {
+		r.leader.KeepRelayOpen()
+	}
+	command := state.KeepAlives(all)
+	return route.Ask(ctx, r.leader.Courier, route.Query[state.Result]{
+		Lane: r.leader.Renewals, Due: due, Work: lease.WorkOf(len(all)),
+		Here: func(ctx context.Context) (state.Result, error) {
+			result := r.migration.Renew(ctx, all, func() state.Result { return r.forecaster.renew(ctx, all) })
+			return result, result.Err
+		},
+		There: r.leader.Sending(peer.CallKeepAlives, batch.PaceOf(ctx), command),
+	})
+}
+
+// Serve answers [peer.CallKeepAlives].
+func (r *Renewals) Serve(ctx context.Context, body []byte) ([]byte, error) {
+	all, err := state.Command(body).KeepAlives()
+	if err != nil {
+		return nil, err
+	}
+	outcome := make(chan state.Result, 1)
+	r.Renewer.Renew(lease.Caller{Pace: batch.PaceOf(ctx)}, all, func(ttls []int64, revision int64, err error) {
+		outcome <- state.Result{TTLs: ttls, Revision: revision, Err: err}
+	})
+	select {
+	case result := <-outcome:
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		return result.AppendBinary(nil)
+	case <-ctx.Done():
+		return nil, route.ErrUnknown
+	}
+}

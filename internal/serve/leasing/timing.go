@@ -1,0 +1,27 @@
+package leasing
+
+import "time"
+
+const (
+	// lateRenewal, plus a round trip, is the slack that a lease has, and when clientv3 asks again.
+	lateRenewal = 500 * time.Millisecond
+	// Leases age this many times slower while the leader's renewals are late.
+	slowdownForLeader = 2
+	// blindBeats heartbeats pass before a follower knows that its leader has lost its
+	// majority: the leader misses three, reports it, and may be missed for three itself.
+	blindBeats = 7
+	// leaderTimeout is how long TimeToLive looks for a leader: about as long as a read does.
+	leaderTimeout = 220 * time.Millisecond
+
+	// holdersPeriod is how often a replica says that holders are queueing at it.
+	holdersPeriod = 200 * time.Millisecond
+	// holdersHold is how long that counts. It leaves the last of them time to renew.
+	holdersHold = 2 * time.Second
+
+	// forecastPoll is how often keep-alives that wait look for a long command, and then for their own entry.
+	forecastPoll = 10 * time.Millisecond
+	// forecastTime is how long after a long command forecasts go on, while the applier works off what queued behind it.
+	forecastTime = 5 * time.Second
+	// borrowPause follows when no member has a session to lend.
+	borrowPause = 300 * time.Millisecond
+)

@@ -1,0 +1,83 @@
+package leasing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/leader"
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/serve/lease"
+	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// TTLs says how long leases have left.
+type TTLs struct {
+	store     *store.Store
+	leader    *leader.Caller
+	reads     *read.Reader
+	migration Migration
+	timers    *lease.Timers // nil on a read replica
+}
+
+// TimeToLive asks the leader, since only its timers count.
+func (t *TTLs) TimeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
+	if reply, taken, err := t.migration.Forward(ctx, c, req); taken {
+		return reply, err
+	}
+	result := t.timeToLive(ctx, c, req)
+	t.reads.ShowIndex(result.Index)
+	return result.Reply, result.Err
+}
+
+func (t *TTLs) timeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (result state.Result) {
+	command, err := state.Request(c, req)
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	result, err = route.Ask(ctx, t.leader.Courier, route.Query[state.Result]{
+		Lane:     t.leader.Reads,
+		Patience: leaderTimeout,
+		Here: func(ctx context.Context) (result state.Result, _ error) {
+			round := t.reads.AwaitRound(batch.Prompt)
+			if !round.Here {
+				return result, raftnode.ErrNotLeader
+			}
+			reply, err := t.reads.ReadAfter(ctx, round, c, req)
+			result = state.Result{Index: t.store.Applier.Applied(), Reply: reply, Err: refusal.AsStatus(err)}
+			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {
+				if left, timed := t.timers.Remaining(req.ID); timed {
+					reply.TTL = min(reply.TTL, int64(left/time.Second))
+				}
+			}
+			return result, nil
+		},
+		There: t.leader.Sending(peer.CallTimeToLive, batch.Prompt, command),
+	})
+	if err != nil {
+		return state.Result{Err: refusal.AsStatus(err)}
+	}
+	return result
+}
+
+// Serve answers [peer.CallTimeToLive].
+func (t *TTLs) Serve(ctx context.Context, body []byte) ([]byte, error) {
+	c, req, err := state.Command(body).Decode()
+	if err != nil {
+		return nil, err
+	}
+	ttl, ok := req.(*pb.LeaseTimeToLiveRequest)
+	if !ok {
+		return nil, errors.New("not a request for a lease's time to live")
+	}
+	return t.timeToLive(ctx, c, ttl).AppendBinary(nil)
+}

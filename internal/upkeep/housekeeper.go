@@ -1,0 +1,74 @@
+package upkeep
+
+import (
+	"context"
+	"time"
+
+	"github.com/swapline/swapline/internal/wait"
+)
+
+const (
+	// choreInterval is soon enough for every chore, and costs an idle replica nothing.
+	choreInterval = time.Second
+	// catchUpPause is short, since a replica is not ready until a round has found it up to date.
+	catchUpPause = 10 * time.Millisecond
+)
+
+// A Chore is background work that is tried about once a second.
+type Chore func(context.Context) error
+
+// A Housekeeper does the chores of a replica that has caught up.
+type Housekeeper struct {
+	Replica Replica
+	Chores  []Chore
+	// Audit is the only chore during a hash mismatch, and Upgrade the only one while the replica is Outdated.
+	Audit              *Audit
+	Upgrade            *Upgrade
+	CaughtUp, Outdated func() bool
+	// UpToDate runs a read round, and reports whether this replica could answer it from its own file.
+	UpToDate func() bool
+}
+
+// Run does the chores until ctx ends.
+func (h *Housekeeper) Run(ctx context.Context) {
+	for pause := catchUpPause; wait.Beat(ctx, pause); {
+		chores := h.Chores
+		if h.Replica.Store.Disputed() {
+			h.Audit.Withdraw() // any watchers that came in as the mismatch began
+			chores = []Chore{h.Audit.Tend}
+		} else if !h.CaughtUp() {
+			continue
+		} else if h.Outdated() {
+			chores = []Chore{h.Upgrade.Tend}
+		}
+		pause = choreInterval
+		for _, chore := range chores {
+			if err := chore(ctx); err != nil && ctx.Err() == nil {
+				h.Replica.Logger.Warn("background work failed, and will be tried again", "error", err)
+			}
+		}
+	}
+}
+
+// CatchUp runs read rounds until one finds this replica up to date, in case
+// no client asks for one. From then on, it has no use for a disk that was set aside.
+func (h *Housekeeper) CatchUp(ctx context.Context) {
+	for !h.UpToDate() {
+		if !wait.Sleep(ctx, catchUpPause) {
+			return
+		}
+	}
+	h.Replica.Logger.Info("caught up and serving", "index", h.Replica.Store.Applier.Applied())
+	dir := h.Replica.Store.Dir
+	if err := dir.EndConcession(); err != nil {
+		h.Replica.Logger.Warn("cannot delete the file that concedes a dispute", "error", err)
+	}
+	if dir.Doubted().Exists() {
+		if err := dir.ReleaseDoubted(h.Replica.Store.History()); err != nil {
+			h.Replica.Logger.Warn("cannot dispose of the disk that was set aside", "error", err)
+		}
+	}
+	if kept := dir.Kept(); len(kept) > 0 {
+		h.Replica.Logger.Warn("files that may hold data found nowhere else are kept until an operator deletes them", "paths", kept)
+	}
+}
