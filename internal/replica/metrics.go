@@ -22,6 +22,8 @@ func (r *Replica) declareMetrics() {
 	declare.GaugeFunc("etcd_debugging_mvcc_keys_total", "Keys that exist, as of a few seconds ago, or before the large write that is running.", keyCounter(r.store.Backend))
 	declare.GaugeFunc("swapline_kept_directories", "Directories under kept/, which only an operator may delete.",
 		func() float64 { return float64(len(r.store.Dir.Kept())) })
+	declare.GaugeFunc("swapline_job_running", "1 while a large write is being applied in steps, and other writes of keys wait.",
+		func() float64 { return metric.Flag(r.writes.Job() != 0) })
 	declare.GaugeFunc("swapline_network_congested", "1 while most voters report that their read rounds are late.",
 		func() float64 { return metric.Flag(r.congestion.Congested()) })
 }
