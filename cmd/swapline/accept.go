@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/seed"
 )
 
 type acceptCommand struct {
@@ -28,7 +28,7 @@ given up. Writes that were only on the lost disks are gone.`
 
 func (c acceptCommand) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	disk, err := join.Accept(ctx, c.DataDir, join.AcceptOptions{
+	disk, err := seed.Accept(ctx, c.DataDir, seed.AcceptOptions{
 		KeepRevision: c.KeepRevision,
 		Absentees:    datadir.Absentees{WaitFor: c.WaitFor.Strings(), GiveUp: c.GiveUp, GiveUpReadReplicas: c.GiveUpReadReplicas},
 	}, logger)

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/testbed"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -38,7 +38,7 @@ func (d *devCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer c.Close()
-	if err := join.Init(c.Node(0).DataDir, store); err != nil {
+	if err := seed.Init(c.Node(0).DataDir, store); err != nil {
 		return err
 	}
 	if err := d.start(ctx, c); err != nil {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -21,7 +21,7 @@ replica with that as --store-id. They found the store together, and no empty dis
 
 func (c initCommand) Run() error {
 	id := cmp.Or(c.StoreID, state.NewStoreID())
-	if err := join.Init(c.DataDir, id); err != nil {
+	if err := seed.Init(c.DataDir, id); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "%s will found a new store. Start every replica with this --store-id:\n", c.DataDir)

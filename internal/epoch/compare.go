@@ -131,3 +131,13 @@ func Elder(a, b History) bool {
 	// A clock that had gone back since the last common epoch shows nothing.
 	return ours.Opened != 0 && a.At(ours.First-1).Opened <= ours.Opened && ours.Opened < theirs.Opened
 }
+
+// Rank is [Compare]. Where the two histories are too far apart to show a fork, as those
+// from before the fourth version often are, it goes by raft's rule: no entry of an earlier term commits after a later one.
+func Rank(own, other History) Relation {
+	is := Compare(own, other)
+	if is == Unknown && other.Newest().Term < own.At(own.Committed).Term {
+		return Behind
+	}
+	return is
+}

@@ -3,7 +3,7 @@ package host
 import (
 	"path/filepath"
 
-	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -18,7 +18,7 @@ func (s Share) Init() error {
 	}
 	for cluster := range s.Clusters {
 		if first := all[cluster*Voters]; first.Host == s.Index {
-			if err := join.Init(filepath.Join(s.Dir, first.Name), s.storeOf(first)); err != nil {
+			if err := seed.Init(filepath.Join(s.Dir, first.Name), s.storeOf(first)); err != nil {
 				return err
 			}
 		}

@@ -21,16 +21,6 @@ func (s Standing) history() epoch.History {
 	return last
 }
 
-// rank is [epoch.Compare]. Where the two histories are too far apart to show a fork, as those
-// from before the fourth version often are, it goes by raft's rule: no entry of an earlier term commits after a later one.
-func rank(own, other epoch.History) epoch.Relation {
-	is := epoch.Compare(own, other)
-	if is == epoch.Unknown && other.Newest().Term < own.At(own.Committed).Term {
-		return epoch.Behind
-	}
-	return is
-}
-
 // leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
 func (s situation) leftOut() (missing []string) {
 	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(s.file.members) == 1 {
@@ -81,4 +71,15 @@ func requireAllHeard(best Standing, founders []Standing) error {
 		}
 	}
 	return nil
+}
+
+// absentVoters returns the replicas of a promoted region that are no founders. They count as voters
+// whose disks were lost, so that of two promotions with different founders, only one can have a majority.
+func (s situation) absentVoters() []state.Member {
+	absent := slices.DeleteFunc(slices.Clone(s.disk.Regions.Primary.Replicas), func(m state.Member) bool { return s.founders()[m.Name] != nil })
+	for i := range absent {
+		id := s.newCluster/2 + uint64(i) + 1
+		absent[i].ID, absent[i].Claim = id, id
+	}
+	return absent
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
@@ -30,7 +31,7 @@ func acceptedAt(t *testing.T, last, tenth uint64) *starter {
 	}
 	storetest.Must(t, errors.Join(disk.Log.Sync(), disk.Backend.Flush(t.Context())))
 	disk.Stop()
-	_, err := Accept(t.Context(), disk.Dir.Path(), AcceptOptions{}, logger)
+	_, err := seed.Accept(t.Context(), disk.Dir.Path(), seed.AcceptOptions{}, logger)
 	storetest.Must(t, err)
 	disk, err = storetest.Open(t, disk.Dir.Path(), store.Retention{})
 	storetest.Must(t, err)

@@ -116,7 +116,7 @@ func (s situation) highestClaimed() (revision int64) {
 // requireClaimsMet refuses the best of the accepted disks if it lacks what a read replica has claimed.
 func requireClaimsMet(best Standing, claims []Claim) error {
 	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
-		switch is := rank(best.history(), c.history()); {
+		switch is := epoch.Rank(best.history(), c.history()); {
 		case is == epoch.Forked || c.forked:
 			return notYetf("the read replica %s is at revision %d, and a rollback has parted its history from that of %q at revision %d: "+
 				"to keep only the read replica's, %s; to keep only the founder's, %s", c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)

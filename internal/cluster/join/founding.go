@@ -166,7 +166,7 @@ func choose(founders []Standing) (Standing, error) {
 		case s.Disputed || best.Disputed: // the longer log may be on the wrong state
 			return best, notYetf("%q and %q have different data, and their cluster was in dispute, so either may be wrong: "+
 				"keep the most advanced disk of the right side, move the other data directories away, and accept empty ones in their place", best.Name, s.Name)
-		case rank(best.history(), s.history()) != epoch.Behind:
+		case epoch.Rank(best.history(), s.history()) != epoch.Behind:
 			return best, notYetf("%q at revision %d and %q at revision %d may each have writes that the other lacks: "+
 				"move away the data directory that you do not want, and accept an empty one in its place", best.Name, best.Revision, s.Name, s.Revision)
 		}

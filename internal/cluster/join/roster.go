@@ -1,11 +1,13 @@
 package join
 
 import (
+	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 )
 
 // Roster is the membership as of one log index.
@@ -58,4 +60,20 @@ func (s surveyor) unappliedChange() (lastChange uint64, _ error) {
 		}
 	}
 	return lastChange, nil
+}
+
+// runBytes is how much of a log is read at a time.
+const runBytes = 4 << 20
+
+// between yields a log's entries after one index, up to another.
+func between(log *raftlog.Log, after, last uint64) iter.Seq2[[]*raftpb.Entry, error] {
+	return func(yield func([]*raftpb.Entry, error) bool) {
+		for after < last {
+			entries, err := log.Entries(after+1, last+1, runBytes)
+			if !yield(entries, err) || err != nil {
+				return
+			}
+			after += uint64(len(entries))
+		}
+	}
 }

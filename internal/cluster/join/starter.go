@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/trouble"
@@ -153,7 +154,7 @@ func (s *starter) carryOut(ctx context.Context, d decision, now situation) error
 			*id = datadir.Identity{Member: id.Member, Cluster: d.cluster, Members: d.members[0].Members, ReadReplica: true}
 		}), ErrNewRole)
 	case stepYield:
-		return &store.Doubt{Reason: d.why.Error(), Successor: new(blankSeed(now.disk))}
+		return &store.Doubt{Reason: d.why.Error(), Successor: new(seed.Blank(now.disk))}
 	case stepStrand:
 		if s.stranded.Store(true); len(now.answers) > 0 {
 			wait.Sleep(ctx, farewellSurveys*s.callTimeout(now.answers[0].url))

@@ -4,12 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/witness"
+	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -55,7 +56,7 @@ func (j *Joiner) Informants() []string {
 // this disk. No election or write could have used it any sooner. A sole voter may
 // be an old state of one that has peers by now, so it listens for them as a founder
 // does. It calls link with the members to greet, and again if it applies a change to them.
-func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)) error {
+func (j *Joiner) AwaitVetting(ctx context.Context, w *witness.Witness, link func(Roster)) error {
 	if j.Alone() { // the log may know better than the file
 		if _, err := j.applyMemberChanges(ctx); err != nil {
 			return err
@@ -70,7 +71,7 @@ func (j *Joiner) AwaitVetting(ctx context.Context, w *Witness, link func(Roster)
 	var majoritySince time.Time
 	for inquired := time.Now(); ; {
 		needed, others := known.quorum(j.store.Identity().Member)
-		switch passes := w.passes(others); {
+		switch passes := w.Passes(others); {
 		case len(others) == 0 && j.listener.listening():
 		case passes == len(others):
 			return nil
@@ -103,7 +104,7 @@ func (j *Joiner) grace(known Roster) (longest time.Duration) {
 
 // inquire returns the newest membership in this replica's log or at a peer, since
 // the file may list voters that have left. It also returns the peers' answers.
-func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link func(Roster)) (Roster, []answer, error) {
+func (j *Joiner) inquire(ctx context.Context, w *witness.Witness, known Roster, link func(Roster)) (Roster, []answer, error) {
 	applied, err := j.applyMemberChanges(ctx)
 	if applied && err == nil {
 		if known, err = j.roster(); err == nil {
@@ -119,10 +120,8 @@ func (j *Joiner) inquire(ctx context.Context, w *Witness, known Roster, link fun
 
 // askPassers returns the answers of the peers that have passed this disk, and list it. They
 // may have joined or moved since the membership that it knows, and be all that is running of a majority.
-func (j *Joiner) askPassers(ctx context.Context, w *Witness) []answer {
-	w.mu.Lock()
-	ids := slices.Collect(maps.Keys(w.passed))
-	w.mu.Unlock()
+func (j *Joiner) askPassers(ctx context.Context, w *witness.Witness) []answer {
+	ids := w.Passers()
 	answers := make([]answer, len(ids))
 	var asking sync.WaitGroup
 	for i, id := range ids {
@@ -158,5 +157,5 @@ func (j *Joiner) applyMemberChanges(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	applier := j.store.Applier
-	return lastChange != 0, replay(ctx, applier, between(j.store.Log, applier.Applied(), lastChange))
+	return lastChange != 0, apply.Replay(ctx, applier, between(j.store.Log, applier.Applied(), lastChange))
 }

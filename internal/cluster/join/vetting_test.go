@@ -10,13 +10,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/witness"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 )
 
 // startVetting returns the witness of the first member's disk, and a way to wait that long for its vetting.
-func startVetting(t *testing.T, members ...state.Member) (*Witness, func(time.Duration) error) {
+func startVetting(t *testing.T, members ...state.Member) (*witness.Witness, func(time.Duration) error) {
 	t.Parallel()
 	disk, logger := storetest.Found(t, store.Retention{}, members...), slog.New(slog.DiscardHandler)
 	network := peer.New(peer.Options{
@@ -25,7 +26,7 @@ func startVetting(t *testing.T, members ...state.Member) (*Witness, func(time.Du
 	})
 	t.Cleanup(network.Close)
 	j := New(Settings{}, disk.Store, network, logger)
-	w, err := NewWitness(disk.Log, 0)
+	w, err := witness.New(disk.Log, 0)
 	storetest.Must(t, err)
 	return w, func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
@@ -47,21 +48,5 @@ func TestOnlyVotersVouchForADisk(t *testing.T) {
 	storetest.Must(t, vet(time.Minute))
 	if took := time.Since(began); took < vettingGrace {
 		t.Errorf("it waited only %v for the third voter", took)
-	}
-}
-
-// A sole voter syncs without its peers, so its counter can pass what they remember.
-func TestADiskThatStartedWithLessThanAPeerHadHeardIsDoubted(t *testing.T) {
-	w, _ := startVetting(t, state.Member{ID: 1})
-	for term := range uint64(3) {
-		hard := w.log.HardState()
-		hard.Term = new(2 + term)
-		w.log.Append(nil, hard)
-		storetest.Must(t, w.log.Sync())
-	}
-	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot}))
-	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter, HeardBoot: w.boot + 1}))
-	if err := w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot + 1}); !store.Doubted(err) {
-		t.Errorf("got %v, want doubt", err)
 	}
 }

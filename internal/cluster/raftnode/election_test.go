@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/witness"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 )
 
@@ -131,8 +131,8 @@ func TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone(t *testing.T) {
 func TestALinkFromTheLeadersNextRunSaysThatItLeadsNoMore(t *testing.T) {
 	r := newRig(t)
 	close(r.joined)
-	defer r.link(2, greeting{Testimony: join.Testimony{Boot: 1}})()
+	defer r.link(2, greeting{Testimony: witness.Testimony{Boot: 1}})()
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
-	defer r.link(2, greeting{Testimony: join.Testimony{Boot: 2}})()
+	defer r.link(2, greeting{Testimony: witness.Testimony{Boot: 2}})()
 	r.await(func() bool { return r.raft.BasicStatus().RaftState == raft.StatePreCandidate })
 }

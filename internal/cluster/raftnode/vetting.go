@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/witness"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
@@ -23,7 +24,7 @@ const consultInterval = time.Second
 
 // greeting opens a link.
 type greeting struct {
-	join.Testimony
+	witness.Testimony
 	// Since is an index at which the sender was a member.
 	Since    uint64
 	PeerURLs []string
@@ -64,7 +65,7 @@ func (v verdict) err(by uint64) error {
 	case verdictTwin:
 		return &store.Doubt{Reason: fmt.Sprintf("peer %x hears from another process with this member's ID: one disk is a copy of the other", by)}
 	default:
-		return join.RolledBack(by)
+		return witness.RolledBack(by)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -64,8 +64,8 @@ func (o operator) force(ctx context.Context, name string, dryRun bool) (*Loss, e
 }
 
 // draft returns the order that founds a cluster with this record.
-func draft(next state.Regions, cards []card) (order join.Promotion, loss Loss) {
-	order = join.Promotion{Regions: next, Founders: map[string][]string{}}
+func draft(next state.Regions, cards []card) (order seed.Promotion, loss Loss) {
+	order = seed.Promotion{Regions: next, Founders: map[string][]string{}}
 	replaced := next.Takeovers[len(next.Takeovers)-1].Cluster
 	for _, m := range next.Primary.Replicas {
 		c, _ := cardOf(m.Name, cards)
@@ -82,7 +82,7 @@ func draft(next state.Regions, cards []card) (order join.Promotion, loss Loss) {
 }
 
 // pledgeAll takes this replica last, since it then stops.
-func (o operator) pledgeAll(ctx context.Context, order join.Promotion) error {
+func (o operator) pledgeAll(ctx context.Context, order seed.Promotion) error {
 	body, err := encodePromotion(order)
 	if err != nil {
 		return err
@@ -113,11 +113,11 @@ func (a *Agent) servePledge(_ context.Context, _ peer.Identity, body []byte) ([]
 	return nil, a.pledge(order)
 }
 
-func (a *Agent) pledge(order join.Promotion) error {
+func (a *Agent) pledge(order seed.Promotion) error {
 	if a.Region == "" || order.Regions.Primary.Name != a.Region || order.Founders[a.Name] == nil {
 		return refusef("the order is not for %q", a.Name)
 	}
-	accepted, err := join.Pledge(a.Store, order)
+	accepted, err := seed.Pledge(a.Store, order)
 	if err == nil && !accepted {
 		a.role.reopen()
 	}

@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/region/regionpb"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -30,17 +30,17 @@ func decodeCard(body []byte) (card, error) {
 	}, err
 }
 
-func encodePromotion(order join.Promotion) ([]byte, error) {
+func encodePromotion(order seed.Promotion) ([]byte, error) {
 	founder := func(name string) *regionpb.Member {
 		return &regionpb.Member{Name: name, PeerUrls: order.Founders[name]}
 	}
 	return proto.Marshal(&regionpb.Promotion{Regions: packRegions(order.Regions), Founders: convert(slices.Sorted(maps.Keys(order.Founders)), founder)})
 }
 
-func decodePromotion(body []byte) (join.Promotion, error) {
+func decodePromotion(body []byte) (seed.Promotion, error) {
 	var p regionpb.Promotion
 	err := proto.Unmarshal(body, &p)
-	order := join.Promotion{Regions: unpackRegions(p.Regions), Founders: map[string][]string{}}
+	order := seed.Promotion{Regions: unpackRegions(p.Regions), Founders: map[string][]string{}}
 	for _, m := range p.Founders {
 		order.Founders[m.Name] = m.PeerUrls
 	}

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -42,5 +42,5 @@ func TestMessagesArriveWhole(t *testing.T) {
 		Name: "x", Region: "west", PeerURLs: []string{"p", "q"}, Store: 4, Cluster: 5, ReadReplica: true, Promoting: true, Working: true, Silence: 6,
 		Regions: regions, Members: []state.Member{{ID: 7, Name: "y", PeerURLs: []string{"r"}, ClientURLs: []string{"s"}, Learner: true}}, Applied: 8, Revision: 9,
 	}, encodeCard, decodeCard)
-	requireRoundTrip(t, join.Promotion{Regions: regions, Founders: map[string][]string{"x": {"p", "q"}, "y": {"r"}}}, encodePromotion, decodePromotion)
+	requireRoundTrip(t, seed.Promotion{Regions: regions, Founders: map[string][]string{"x": {"p", "q"}, "y": {"r"}}}, encodePromotion, decodePromotion)
 }

@@ -5,16 +5,16 @@ import (
 	"errors"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
 // install founds the store, with `swapline init` or with etcd's settings.
 func (o operator) install(load torture.Load) {
 	if m := pick(o.random, o.voters()); o.Init {
-		o.must(m.command("init", func(p *process) error { return join.Init(p.dataDir, o.storeID) }))
+		o.must(m.command("init", func(p *process) error { return seed.Init(p.dataDir, o.storeID) }))
 	}
 	for _, m := range o.machines {
 		m.installed = m.picture()

@@ -1,19 +1,23 @@
-package join
+// Package witness exposes disks that have gone back in time. A log has a counter that only
+// grows, and is synced before it is told. Each member remembers the highest that
+// it has heard from every other, in its own log's note.
+package witness
 
 import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/raftlog"
+	"github.com/swapline/swapline/internal/trouble"
 )
 
-// Witness exposes disks that have gone back in time. A log has a counter that only
-// grows, and is synced before it is told. Each member remembers the highest that
-// it has heard from every other, in its own log's note.
+// A Witness is one member's memory of its peers' counters.
 type Witness struct {
 	log               *raftlog.Log
 	boot, bootCounter uint64
@@ -43,9 +47,9 @@ type Testimony struct {
 	HeardBoot uint64 `json:",omitempty"`
 }
 
-// NewWitness loads what the log's note remembers.
+// New loads what the log's note remembers.
 // Boot numbers this run, and is drawn if it is zero.
-func NewWitness(log *raftlog.Log, boot uint64) (*Witness, error) {
+func New(log *raftlog.Log, boot uint64) (*Witness, error) {
 	if boot == 0 {
 		boot = drawBoot()
 	}
@@ -119,8 +123,8 @@ func (w *Witness) PassedBy(id uint64) {
 	w.passed[id] = true
 }
 
-// passes counts those of the voters that have passed this disk.
-func (w *Witness) passes(voters []state.Member) (count int) {
+// Passes counts those of the voters that have passed this disk.
+func (w *Witness) Passes(voters []state.Member) (count int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, m := range voters {
@@ -129,6 +133,13 @@ func (w *Witness) passes(voters []state.Member) (count int) {
 		}
 	}
 	return count
+}
+
+// Passers returns the peers that have passed this disk.
+func (w *Witness) Passers() []uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Keys(w.passed))
 }
 
 // Forget drops a former member.
@@ -157,4 +168,12 @@ func (w *Witness) Save(limit int, isMember func(id uint64) bool) bool {
 func (w *Witness) setNote() {
 	note, _ := json.Marshal(w.heard) // numbers cannot fail
 	w.log.SetNote(note)
+}
+
+// drawBoot numbers one run of the process.
+func drawBoot() uint64 {
+	if trouble.Has(trouble.SameBoot) {
+		return 1
+	}
+	return datadir.NewID()
 }

@@ -1,9 +1,10 @@
-package join
+package seed
 
 import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/swapline/swapline/internal/node/datadir"
@@ -43,18 +44,7 @@ func AcceptPledged(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) e
 	if id.Pledge == nil {
 		return nil
 	}
-	logger.Warn("this region is being promoted by force: checking the disk, to found a cluster from it", "founders", names(id.Pledge))
+	logger.Warn("this region is being promoted by force: checking the disk, to found a cluster from it", "founders", slices.Sorted(maps.Keys(id.Pledge)))
 	seed := datadir.Seed{Peers: id.Pledge, Raise: true, Accepted: true, Absentees: datadir.Absentees{GiveUpReadReplicas: true}}
 	return seedOrBlank(ctx, dir, datadir.Identity{Seed: &seed, Pledge: id.Pledge, Regions: id.Regions}, logger)
-}
-
-// absentVoters returns the replicas of a promoted region that are no founders. They count as voters
-// whose disks were lost, so that of two promotions with different founders, only one can have a majority.
-func (s situation) absentVoters() []state.Member {
-	absent := slices.DeleteFunc(slices.Clone(s.disk.Regions.Primary.Replicas), func(m state.Member) bool { return s.founders()[m.Name] != nil })
-	for i := range absent {
-		id := s.newCluster/2 + uint64(i) + 1
-		absent[i].ID, absent[i].Claim = id, id
-	}
-	return absent
 }

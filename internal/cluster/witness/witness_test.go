@@ -1,4 +1,4 @@
-package join
+package witness
 
 import (
 	"math/rand/v2"
@@ -22,7 +22,7 @@ func newDiskRuns(t *testing.T) *diskRuns {
 }
 
 func (d *diskRuns) start() *Witness {
-	w, err := NewWitness(d.Log, 0)
+	w, err := New(d.Log, 0)
 	storetest.Must(d.t, err)
 	return w
 }
@@ -66,4 +66,20 @@ func TestTheThirdReleaseFindsNoRunsWhenItComesBack(t *testing.T) {
 	d.count(1)
 	d.crash()
 	storetest.Equal(t, "the note", string(d.Log.Note()), `{"2":{"Boot":8,"Counter":3}}`)
+}
+
+// A sole voter syncs without its peers, so its counter can pass what they remember.
+func TestADiskThatStartedWithLessThanAPeerHadHeardIsDoubted(t *testing.T) {
+	w := newDiskRuns(t).start()
+	for term := range uint64(3) {
+		hard := w.log.HardState()
+		hard.Term = new(2 + term)
+		w.log.Append(nil, hard)
+		storetest.Must(t, w.log.Sync())
+	}
+	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot}))
+	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter, HeardBoot: w.boot + 1}))
+	if err := w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot + 1}); !store.Doubted(err) {
+		t.Errorf("got %v, want doubt", err)
+	}
 }

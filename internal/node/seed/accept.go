@@ -1,4 +1,6 @@
-package join
+// Package seed prepares a stopped replica's disk to start a new cluster: an empty one for `swapline init`, and one
+// with data for `swapline accept` or a region's forced promotion. Package join compares the seeds when their replicas meet.
+package seed
 
 import (
 	"context"
@@ -102,11 +104,11 @@ func seedOrBlank(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, l
 		return err
 	}
 	logger.Warn("the storage file is damaged, so this member will take the others' data", "error", err, "keptAt", dir.Doubted())
-	return dir.Replace(blankSeed(plan))
+	return dir.Replace(Blank(plan))
 }
 
-// blankSeed returns the identity of an empty disk that founds in a seed's place.
-func blankSeed(of datadir.Identity) datadir.Identity {
+// Blank returns the identity of an empty disk that founds in a seed's place.
+func Blank(of datadir.Identity) datadir.Identity {
 	return datadir.Identity{Seed: &datadir.Seed{Peers: of.Seed.Peers}, Regions: of.Regions}
 }
 
@@ -189,7 +191,7 @@ func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *
 	group.Go(func() error { return applier.Run(running, apply.Unobserved{}) })
 	group.Go(func() error {
 		defer stop()
-		if err := replay(running, applier, raftlog.Salvage(d.Log(), mark.Index, mark.Term)); err != nil {
+		if err := apply.Replay(running, applier, raftlog.Salvage(d.Log(), mark.Index, mark.Term)); err != nil {
 			return err
 		}
 		return file.Flush(running)

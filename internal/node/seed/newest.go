@@ -1,4 +1,4 @@
-package join
+package seed
 
 import (
 	"cmp"
@@ -47,7 +47,7 @@ func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (dat
 		if err != nil {
 			return "", err
 		}
-		if is := rank(best, other.History); other.cluster != all[0].cluster || is != epoch.Equal && is != epoch.Behind {
+		if is := epoch.Rank(best, other.History); other.cluster != all[0].cluster || is != epoch.Equal && is != epoch.Behind {
 			return "", fmt.Errorf("%v and %v may each have writes that the other lacks: "+
 				"move the one that you do not want out of %s, and accept again", all[0], other, dir.Path())
 		}
