@@ -2,7 +2,7 @@
 
 **Problem.** A fleet of 250,000 machines spans zones. The next leader landed in any zone, a lagging voter took gigabytes from any zone, and clients could not find read replicas.
 A stop sent every client away in one instant, and a rolling restart left three replicas with 932, 568 and 0 watchers, for good.
-[Scaling](../docs/scaling.md#zones) and [operations](../docs/operate/operations.md#draining) have the rules.
+[Scaling](../docs/scaling.md#zones) and [operations](../docs/operate/upgrade.md#draining) have the rules.
 
 ## The leader's place
 

@@ -540,7 +540,7 @@ them, so we set each against the times of the faults. 7,968 were sent while that
 client did not yet know was dead.
 
 **What cost time.** Files grew to 4.8 GiB with 1.8 GiB in use, and a receiver stages the sender's whole size. The disks
-had 7.8 GiB, less than [operations](../docs/operate/operations.md) asks for, and one receiver refused two offers for lack of room.
+had 7.8 GiB, less than [operations](../docs/operate/install.md#what-each-machine-needs) asks for, and one receiver refused two offers for lack of room.
 That voter's later transfers were all broken by cuts, so it stayed behind for two minutes, until its machine was replaced.
 
 ### Runs on one machine

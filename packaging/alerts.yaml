@@ -1,5 +1,5 @@
 # Prometheus alerts for Swapline. They expect one job for each cluster's voters,
-# with "swapline" in its name. docs/operate/operations.md says what to do about each.
+# with "swapline" in its name. docs/operate/monitor.md says what to do about each.
 groups:
   - name: swapline
     rules:

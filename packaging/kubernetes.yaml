@@ -1,4 +1,4 @@
-# Three voters, without TLS. docs/operate/operations.md has the steps, under "On Kubernetes".
+# Three voters, without TLS. docs/operate/install.md has the steps, under "On Kubernetes".
 apiVersion: v1
 kind: Service
 metadata: {name: swapline-peers}

@@ -11,7 +11,7 @@ initial-cluster: default=http://localhost:2380
 # The same on every replica. For a new store, `swapline init` prints it: run that once, on one voter.
 store-id:
 
-# These suit 8 GB of data and 6,000 writes a second. docs/operate/operations.md has the rule, under "Space".
+# These suit 8 GB of data and 6,000 writes a second. docs/operate/space.md has the rule.
 # Leave the retention out if the clients compact, as Kubernetes does.
 quota-backend-bytes: 25769803776 # 24 GiB
 auto-compaction-mode: periodic

@@ -63,7 +63,7 @@ var etcdOnly = []etcdSetting{
 	{names: "proxy", needed: isOn, reason: "without it this would be a store of its own, so make it a read replica with --follow"},
 	{switches: "enable-v2", needed: isOn, reason: "keys of the v2 API are neither imported nor served, so move its clients to v3 first"},
 	{names: "enable-v2v3", needed: isOn, reason: "the v2 API is not served, so move its clients to v3 first"},
-	{switches: "force-new-cluster", needed: isOn, reason: "after losing the majority, follow docs/operate/operations.md"},
+	{switches: "force-new-cluster", needed: isOn, reason: "after losing the majority, follow docs/operate/runbooks/lost-majority.md"},
 	{switches: "auto-tls peer-auto-tls", needed: isOn, reason: "a certificate that nobody verifies protects nothing, so supply your own"},
 	{names: "bcrypt-cost", needed: isCostly, reason: "passwords are hashed at cost 10, and imported hashes keep their own"},
 	// Bitnami's start-up script reads this one, and not etcd.

@@ -17,12 +17,12 @@ var (
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-func pagesUnder(t *testing.T, dirs ...string) (pages []string) {
+func filesUnder(t *testing.T, ext string, dirs ...string) (files []string) {
 	t.Helper()
 	for _, dir := range dirs {
 		err := fs.WalkDir(project, dir, func(name string, _ fs.DirEntry, err error) error {
-			if path.Ext(name) == ".md" {
-				pages = append(pages, name)
+			if path.Ext(name) == ext {
+				files = append(files, name)
 			}
 			return err
 		})
@@ -30,7 +30,7 @@ func pagesUnder(t *testing.T, dirs ...string) (pages []string) {
 			t.Fatal(err)
 		}
 	}
-	return pages
+	return files
 }
 
 // anchors returns the anchors that GitHub gives to a page's headings.
@@ -49,7 +49,7 @@ func anchors(page string) map[string]bool {
 
 func TestEveryRelativeLinkResolves(t *testing.T) {
 	t.Parallel()
-	for _, page := range append(pagesUnder(t, "docs", "examples", "journal"), "README.md", "CHANGELOG.md") {
+	for _, page := range append(filesUnder(t, ".md", "docs", "examples", "journal"), "README.md", "CHANGELOG.md") {
 		prose := codeSpan.ReplaceAllString(codeBlock.ReplaceAllString(read(t, page), ""), "")
 		for _, match := range link.FindAllStringSubmatch(prose, -1) {
 			file, anchor, _ := strings.Cut(match[1], "#")

@@ -14,7 +14,7 @@ import (
 )
 
 func TestManualsCopyOfALinkedDirectoryLeavesTheVoterAlone(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/operate/operations.md")
+	manual, err := os.ReadFile("../../../docs/operate/backup.md")
 	if err != nil {
 		t.Fatal(err)
 	}
