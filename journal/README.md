@@ -135,6 +135,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 
 | Entry | About |
 |---|---|
+| [the-manual](the-manual.md) | Runbooks, a glossary and a generated index of tests, and which recoveries were run |
 | [containing-a-client](containing-a-client.md) | Denied writes out of the log, telling a flood from a load, quotas, rates and `top` |
 | [configuration](configuration.md) | etcd's settings, with nothing ignored in silence, and the checks before a move |
 | [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |
