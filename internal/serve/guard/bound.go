@@ -27,11 +27,16 @@ const (
 // What they would take without the flood depends on the disks and the network, and changes. So now and
 // then it probes, with a round at leastUnits. Replicas do that at the same times of day, since each would
 // otherwise take the others' share of the flood for the cluster's own slowness. A wrong clock only loosens the bound.
+// Their probes differ in length, so each goes by its quickest write, which is from the time that they had in common.
 type bound struct {
 	units   int
 	setAt   time.Time
 	base    time.Duration // what a write takes without the flood
 	probing bool
+	// quickest is the least that a write has taken in this probe, or zero.
+	quickest time.Duration
+	// inStep is set from the second probe on. The first comes at no agreed time, and so finds the others' floods.
+	inStep  bool
 	probeAt time.Time
 	boundAt time.Time // the end of the last round that kept somebody waiting
 	round   round
@@ -65,18 +70,21 @@ func (b *bound) admits(units int) bool {
 // observe takes a write that has just ended, and reports whether the bound is still of use.
 func (b *bound) observe(began, now time.Time) bool {
 	r := &b.round
+	if took := max(now.Sub(began), 1); b.probing && (b.quickest == 0 || took < b.quickest) {
+		b.quickest = took
+	}
 	if began.Before(r.began) {
 		return true
 	}
 	r.total, r.ended = r.total+now.Sub(began), r.ended+1
 	switch took, lasted := max(r.total/time.Duration(r.ended), 1), now.Sub(r.began); {
 	case b.probing && lasted >= drainTime:
-		b.endProbe(took, now)
+		b.endProbe(b.quickest, now)
 		*r = round{began: now}
 	case b.probing:
-	case r.bound && !now.Before(b.probeAt):
+	case (r.bound || !b.inStep) && !now.Before(b.probeAt):
 		b.adjust(took, now)
-		b.probing, *r = true, round{began: now.Add(max(drainTime, 2*b.base))}
+		b.probing, b.inStep, b.quickest, *r = true, true, 0, round{began: now.Add(max(drainTime, 2*b.base, took))}
 	case lasted >= 2*max(took, b.target()):
 		b.adjust(took, now)
 		*r = round{began: now}
