@@ -4,7 +4,10 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -29,7 +32,7 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 		}
 		return nil, s.list(ctx, request, nil)
 	}
-	return query[*pb.RangeResponse](ctx, s.server, request, consistencyOf(request.Serializable))
+	return queryKeys[*pb.RangeResponse](ctx, s.server, request, consistencyOf(request.Serializable))
 }
 
 func (s kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
@@ -51,11 +54,23 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		if err := s.guard.Read(s.credential(ctx), request); err != nil {
 			return nil, err
 		}
-		return query[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
+		return queryKeys[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
 	}
 	return write[*pb.TxnResponse](ctx, s.server, request)
 }
 
 func (s kvService) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
 	return write[*pb.CompactionResponse](ctx, s.server, request)
+}
+
+// queryKeys has a query with ranges in it wait behind its user's flood.
+func queryKeys[R response](ctx context.Context, s *server, request proto.Message, consistency read.Consistency) (none R, _ error) {
+	if !read.IsOneKey(request) {
+		var ticket guard.Ticket
+		if err := s.guard.AdmitList(ctx, &ticket, s.credential(ctx), request, rpc.StreamOf(ctx).Claim().Pool()); err != nil {
+			return none, err
+		}
+		defer s.guard.EndList(&ticket)
+	}
+	return query[R](ctx, s, request, consistency)
 }

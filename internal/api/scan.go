@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -72,6 +73,13 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 
 func (s *server) scan(ctx context.Context, scan read.Scan, send func(state.Piece) error) error {
 	scan.Credential, scan.Consistency, scan.Claim = s.credential(ctx), consistencyOf(scan.Request.Serializable), rpc.StreamOf(ctx).Claim()
+	if scan.Diverted == nil {
+		var ticket guard.Ticket
+		if err := s.guard.AdmitList(ctx, &ticket, scan.Credential, scan.Request, scan.Claim.Pool()); err != nil {
+			return err
+		}
+		defer s.guard.EndList(&ticket)
+	}
 	return refusal.AsStatus(s.reads.ScanInTurn(ctx, scan, send))
 }
 

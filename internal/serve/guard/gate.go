@@ -33,9 +33,9 @@ type Waiter interface {
 	Gone() bool
 }
 
-// A Ticket is one write's way through a Guard. Its zero value is ready for use.
+// A Ticket is one write's or list's way through a Guard. Its zero value is ready for use.
 type Ticket struct {
-	share  *share // nil unless the write is under way, and has a user
+	share  *share // nil unless it is under way, and has a user
 	units  int
 	ahead  int       // its user's units under way when it went on
 	since  time.Time // when it began to wait or, if that matters, went on
@@ -99,6 +99,18 @@ func (g *gate) meet(seen state.Writers) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.company.meet(seen, time.Now())
+}
+
+// accompanied reports whether a user who floods has company. If not, others' reads are looked for.
+func (g *gate) accompanied(user string, c state.Credential) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	if !g.company.present(now) {
+		g.company.listen(user, c, now)
+		g.company.meet(state.Writers{Last: user}, now) // since it may write nothing
+	}
+	return g.company.present(now)
 }
 
 func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Waiter) {

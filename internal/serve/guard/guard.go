@@ -41,6 +41,7 @@ type Guard struct {
 	// denied are the users whom the log has lately denied, and full the prefixes that have lately had no room.
 	denied, full suspects
 	gate         gate
+	lists        listGate
 
 	spared, limited prometheus.Counter
 }
@@ -48,7 +49,7 @@ type Guard struct {
 // New returns a Guard that passes everything until [Guard.Reload].
 func New(opts Options) *Guard {
 	declare := metric.In(opts.Metrics)
-	return &Guard{
+	g := &Guard{
 		opts:    opts,
 		spared:  declare.Counter("swapline_screened_writes_total", "Writes that were denied, or refused by a quota, without a log entry."),
 		limited: declare.Counter("swapline_rate_limited_requests_total", "Requests refused by a rate limit."),
@@ -57,6 +58,11 @@ func New(opts Options) *Guard {
 			delayed: declare.Counter("swapline_flood_delayed_writes_total", "Writes that waited, or were refused, behind their own user's flood."),
 		},
 	}
+	g.lists = listGate{
+		accompanied: g.gate.accompanied, users: map[string]*lister{},
+		delayed: declare.Counter("swapline_flood_delayed_lists_total", "Lists that waited, or were refused, behind their own user's flood."),
+	}
+	return g
 }
 
 // Reload takes the settings of a file.
