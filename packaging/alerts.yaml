@@ -36,7 +36,7 @@ groups:
       - alert: SwaplineLeasesHeld
         expr: max by (job) (swapline_lease_hold_seconds) > 0
         labels: {severity: warning}
-        annotations: {summary: "An operator holds the leases: none expires for {{ $value | humanizeDuration }} more."}
+        annotations: {summary: "Leases are held: none expires for {{ $value | humanizeDuration }} more."}
       - alert: SwaplineTransferStuck
         expr: >-
           swapline_snapshot_transfer_size_bytes > 0

@@ -17,6 +17,9 @@ quota-backend-bytes: 25769803776 # 24 GiB
 auto-compaction-mode: periodic
 auto-compaction-retention: 5m
 
+# To keep leases from expiring for a time when most machines fall silent together:
+# lease-hold: 15m
+
 # For a cluster, use this machine's address and https in the client URL above, replace initial-cluster, and add the rest:
 #
 # listen-peer-urls: https://10.0.0.1:2380

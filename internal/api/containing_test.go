@@ -354,6 +354,35 @@ func TestAFloodWaitsAndIsNamed(t *testing.T) {
 	y.fails("root", "top --for 1h", "from 100ms to 5m")
 }
 
+// Promises: access-18.
+func TestAFloodOfListsWaits(t *testing.T) {
+	y := startTenancy(t)
+	at := y.Node(3)
+	machine, modest := y.as("machine", at), y.as("root", at)
+	y.SetLinks(y.Nodes(), y.Nodes(), cluster.Link{Delay: 25 * time.Millisecond}) // so that many are under way at once
+	for _, list := range []func(context.Context){
+		func(ctx context.Context) {
+			_, _ = machine.Txn(ctx).Then(clientv3.OpGet("mine/", clientv3.WithPrefix())).Commit()
+		},
+		func(ctx context.Context) {
+			stream, err := pb.NewKVClient(machine.ActiveConnection()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("mine/"), RangeEnd: []byte("mine0")})
+			for err == nil {
+				_, err = stream.Recv()
+			}
+		},
+	} {
+		delayed := func() float64 { return must(at.Metric(y.ctx, "swapline_flood_delayed_lists_total")) }
+		for before, lists := delayed(), 200; delayed() == before; lists = min(2*lists, 3200) {
+			y.expect("read beside the flood", cluster.Poll(y.ctx, func() error { _, err := modest.Get(y.ctx, "k"); return err }), nil)
+			var flood sync.WaitGroup
+			for range lists {
+				flood.Go(func() { list(y.ctx) })
+			}
+			flood.Wait()
+		}
+	}
+}
+
 func TestTheLogNamesWhoDeletedManyKeys(t *testing.T) {
 	y := startTenancy(t)
 	machine := y.as("machine", y.Node(3))

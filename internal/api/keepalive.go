@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"io"
 	"maps"
 	"slices"
@@ -65,6 +66,7 @@ type keepAliveStream struct {
 	*server
 	stream   pb.Lease_LeaseKeepAliveServer
 	call     *rpc.Stream
+	client   uint32       // stands for its connection
 	shortest atomic.Int64 // the least TTL of the short leases that it has renewed, or zero
 	standing atomic.Int32
 	asked    pump.Queue[*keepAlive]
@@ -94,6 +96,7 @@ func (one *keepAlive) await() {
 
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	k := &keepAliveStream{server: s.server, stream: stream, call: rpc.StreamOf(stream.Context())}
+	k.client = crc32.ChecksumIEEE([]byte(k.call.Client().String()))
 	k.asked.Workers = k.call.Workers()
 	k.asked.Init(func(asked []*keepAlive) {
 		k.endOn(k.answer(asked))
@@ -179,7 +182,7 @@ func (k *keepAliveStream) begin(burst []*keepAlive) {
 	for _, one := range burst {
 		one.done = done
 	}
-	k.replica.Renewer().Renew(k.caller(), presenting(credential, burst), func(ttls []int64, revision int64, err error) {
+	k.replica.Renewer().Renew(k.caller(), k.presenting(credential, burst), func(ttls []int64, revision int64, err error) {
 		for i, one := range burst {
 			if one.err = err; err == nil {
 				one.ttl, one.revision = ttls[i], revision
@@ -189,10 +192,14 @@ func (k *keepAliveStream) begin(burst []*keepAlive) {
 	})
 }
 
-func presenting(credential state.Credential, asked []*keepAlive) []state.KeepAlive {
+func (k *keepAliveStream) presenting(credential state.Credential, asked []*keepAlive) []state.KeepAlive {
+	var client uint32
+	if k.replica.Version() >= state.ClientsSince {
+		client = k.client
+	}
 	all := make([]state.KeepAlive, len(asked))
 	for i, one := range asked {
-		all[i] = state.KeepAlive{ID: one.id, Credential: credential}
+		all[i] = state.KeepAlive{ID: one.id, Credential: credential, Client: client}
 	}
 	return all
 }
@@ -342,7 +349,7 @@ func unsettledOf(asked []*keepAlive) []*keepAlive {
 }
 
 func (k *keepAliveStream) renew(credential state.Credential, asked []*keepAlive) error {
-	ttls, revision, err := k.replica.Renewer().Await(k.caller(), presenting(credential, asked))
+	ttls, revision, err := k.replica.Renewer().Await(k.caller(), k.presenting(credential, asked))
 	if err != nil {
 		return lease.ErrCannotRenew
 	}

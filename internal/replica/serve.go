@@ -102,7 +102,7 @@ func (r *Replica) wireLeases() {
 	c := r.config
 	r.leases = leasing.New(leasing.Options{
 		Store: r.store, Network: r.network, Routes: r.routes, Leader: r.leader, Peers: r.peers, Health: r.health, Verdict: r.monitor.Verdict,
-		Node: r.node, Reads: r.reads, Writes: r.writes, Log: r.log, Migration: r.migration,
+		Node: r.node, Reads: r.reads, Writes: r.writes, Log: r.log, Migration: r.migration, AutoHold: c.LeaseHold,
 		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger, Metrics: c.Metrics,
 	})
 }

@@ -55,8 +55,8 @@ func (a *Account) report() status.Replica {
 		report.NoWrites = a.whyNoWrites()
 	}
 	if a.Expiry != nil {
-		if left, held := a.Expiry.Timers.HoldLeft(); held {
-			report.LeaseHoldSeconds = int64(left/time.Second) + 1
+		if hold, left := a.Expiry.Timers.Hold(); hold.Held() {
+			report.LeaseHoldSeconds, report.SilentMachines = int64(left/time.Second)+1, hold.Silent
 		}
 	}
 	if a.Gatherer != nil {

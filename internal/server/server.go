@@ -177,6 +177,7 @@ func (s Server) replicaConfig(registry *prometheus.Registry, counter proof.Count
 		Counter:               counter,
 		UnprovenWait:          set.UnprovenWait,
 		Quota:                 set.QuotaBackendBytes,
+		LeaseHold:             set.LeaseHold,
 		CompactRevisions:      set.CompactRevisions,
 		CompactPeriod:         set.CompactPeriod,
 		KeepAllHistory:        set.KeepAllHistory,

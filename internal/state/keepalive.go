@@ -12,7 +12,12 @@ import (
 type KeepAlive struct {
 	ID         int64
 	Credential Credential
+	// Client stands for its connection. It must be zero before [ClientsSince].
+	Client uint32
 }
+
+// ClientsSince is the cluster version from which keep-alives name their connections.
+const ClientsSince = unstampedSince
 
 // LeaseIDs returns the leases that keep-alives name.
 func LeaseIDs(all []KeepAlive) []int64 {
@@ -27,18 +32,23 @@ func LeaseIDs(all []KeepAlive) []int64 {
 // acknowledged. A linearizable [Query] finds out whether it was refused, and why.
 const Unsettled = -1
 
-// usualKeepAliveBytes is what one takes in a command, with an ID that the cluster picked.
-const usualKeepAliveBytes = 10
+// usualKeepAliveBytes is what one takes in a command, with an ID that the cluster picked. A change of client adds clientBytes.
+const usualKeepAliveBytes, clientBytes = 10, 6
 
 // KeepAlives encodes keep-alives with their credentials, so that the log decides
 // each, as it does a write. The result has a TTL for each, or [Unsettled].
 //
 // Each is an ID and the number of its credential. A credential follows the first use of its number.
+// A pair whose number is one past that of a new credential has, in place of an ID, the client of those that follow.
 func KeepAlives(all []KeepAlive) Command {
-	cmd := envelope{kind: kindKeepAlives, credential: Server}.seal(usualKeepAliveBytes * len(all))
+	cmd := envelope{kind: kindKeepAlives, credential: Server}.seal((usualKeepAliveBytes + clientBytes) * len(all))
 	numbers := map[Credential]int{}
 	var number int
+	var client uint32
 	for i, k := range all {
+		if k.Client != client {
+			client, cmd = k.Client, schema.AppendInt(schema.AppendInt(cmd, int64(k.Client)), int64(len(numbers)+1))
+		}
 		known := i > 0 && k.Credential == all[i-1].Credential
 		if !known {
 			if number, known = numbers[k.Credential]; !known {
@@ -62,7 +72,7 @@ func (c Command) KeepAlives() ([]KeepAlive, error) {
 	k, err := decodeKeepAlives(e.body)
 	all := make([]KeepAlive, len(k.asks))
 	for i, ask := range k.asks {
-		all[i] = KeepAlive{ask.id, k.credentials[ask.credential]}
+		all[i] = KeepAlive{ask.id, k.credentials[ask.credential], ask.client}
 	}
 	return all, err
 }
@@ -77,19 +87,25 @@ type leaseAsk struct {
 	id         int64
 	credential int32
 	place      int32 // in the command
+	client     uint32
 }
 
 func decodeKeepAlives(body []byte) (keepAlives, error) {
 	k := keepAlives{asks: make([]leaseAsk, 0, len(body)/usualKeepAliveBytes+1)}
+	var client uint32
 	for d := (schema.Decoder{Rest: body}); len(d.Rest) > 0; {
 		id, number := d.Int(), d.Uint()
+		if number == uint64(len(k.credentials))+1 && !d.Bad && len(d.Rest) > 0 {
+			client = uint32(id)
+			continue
+		}
 		if number == uint64(len(k.credentials)) {
 			k.credentials = append(k.credentials, Credential{Token: string(d.Bytes()), CommonName: string(d.Bytes())})
 		}
 		if d.Bad || number >= uint64(len(k.credentials)) {
 			return keepAlives{}, schema.ErrMalformed
 		}
-		k.asks = append(k.asks, leaseAsk{id, int32(number), int32(len(k.asks))})
+		k.asks = append(k.asks, leaseAsk{id, int32(number), int32(len(k.asks)), client})
 	}
 	return k, nil
 }
@@ -111,13 +127,18 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(k.asks, func(a, b leaseAsk) int { return CompareLeaseIDs(a.id, b.id) })
+	slices.SortFunc(k.asks, func(a, b leaseAsk) int {
+		if a.id == b.id { // the file gets the first one's client
+			return int(a.place - b.place)
+		}
+		return CompareLeaseIDs(a.id, b.id)
+	})
 	u.effects.Leases = slices.Grow(u.effects.Leases, len(k.asks))
 	ttls = make([]int64, len(k.asks))
 	for i, ask := range k.asks {
 		if last := k.asks[max(i-1, 0)]; i > 0 && last.id == ask.id && last.credential == ask.credential {
 			ttls[ask.place] = ttls[last.place]
-		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], LeaseStamp{ask.id, stamp}); err != nil {
+		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], LeaseStamp{ask.id, stamp}, ask.client); err != nil {
 			return nil, err
 		}
 	}
@@ -125,11 +146,11 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 }
 
 // renewFor returns the TTL that answers a keep-alive.
-func (u *update) renewFor(caller *auth.Principal, s LeaseStamp) (ttl int64, _ error) {
+func (u *update) renewFor(caller *auth.Principal, s LeaseStamp, client uint32) (ttl int64, _ error) {
 	if may, err := mayRenew(u.r, caller, s.ID); !may {
 		return Unsettled, err
 	}
-	return u.renewLease(s)
+	return u.renewLease(s, client)
 }
 
 // judge returns the TTL that answers k in r, and who sent it.

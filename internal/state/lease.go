@@ -32,6 +32,8 @@ type LeaseChange struct {
 	TTL int64 // seconds; 0 if the lease has ended
 	// OnlyStamped is set if the change is a [StampLeases], which gives the lease no more time.
 	OnlyStamped bool
+	// Client is that of the [KeepAlive]. The file has that of the last one which took a stamp away.
+	Client uint32
 	// Owner stands for the user who was granted it: see ownerOf. It is zero if no cap counts the lease.
 	Owner uint64
 }
@@ -44,21 +46,27 @@ func leaseKey(id int64, key []byte) []byte {
 func decodeLease(key, value []byte) (LeaseChange, error) {
 	d := schema.Decoder{Rest: value}
 	ttl, renewed := d.Int(), d.Uint()
-	var owner uint64
+	var owner, client uint64
 	if len(d.Rest) > 0 {
 		owner = d.Uint()
+	}
+	if len(d.Rest) > 0 {
+		client = d.Uint()
 	}
 	if d.Bad || len(key) != leaseIDBytes {
 		return LeaseChange{}, schema.Damaged("malformed lease")
 	}
-	return LeaseChange{LeaseStamp: LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, TTL: ttl, Owner: owner}, nil
+	return LeaseChange{LeaseStamp: LeaseStamp{int64(binary.BigEndian.Uint64(key)), renewed}, TTL: ttl, Client: uint32(client), Owner: owner}, nil
 }
 
 func storeLease(b *backend.Batch, l LeaseChange) {
-	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 32), uint64(l.ID))
+	entry := binary.BigEndian.AppendUint64(make([]byte, 0, 48), uint64(l.ID))
 	entry = schema.AppendInt(schema.AppendInt(entry, l.TTL), int64(l.Renewed))
-	if l.Owner != 0 { // never before QuotasSince
+	if l.Owner != 0 || l.Client != 0 { // neither before cluster version 4
 		entry = schema.AppendInt(entry, int64(l.Owner))
+	}
+	if l.Client != 0 {
+		entry = schema.AppendInt(entry, int64(l.Client))
 	}
 	b.Put(schema.LeaseBucket, entry[:leaseIDBytes:leaseIDBytes], entry[leaseIDBytes:])
 }
@@ -168,7 +176,7 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 	}
 	ttls = make([]int64, len(ids))
 	for i, id := range ids {
-		if ttls[i], err = u.renewLease(LeaseStamp{id, u.index}); err != nil {
+		if ttls[i], err = u.renewLease(LeaseStamp{id, u.index}, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -176,18 +184,18 @@ func (u *update) renew(body []byte) (ttls []int64, err error) {
 }
 
 // renewLease returns a TTL of 0 for an unknown lease.
-func (u *update) renewLease(s LeaseStamp) (ttl int64, _ error) {
-	value, err := u.batch.Recall(schema.LeaseBucket, uint64(s.ID), make([]byte, 0, 24))
+func (u *update) renewLease(s LeaseStamp, client uint32) (ttl int64, _ error) {
+	value, err := u.batch.Recall(schema.LeaseBucket, uint64(s.ID), make([]byte, 0, 32))
 	if value == nil {
 		return 0, err
 	}
 	l, err := decodeLease(leaseKey(s.ID, nil), value)
-	switch {
+	switch l.Client = client; {
 	case l.TTL == 0:
 	case l.Renewed == s.Renewed:
 		u.effects.Leases = append(u.effects.Leases, l)
 	default:
-		u.setLease(LeaseChange{LeaseStamp: s, TTL: l.TTL, Owner: l.Owner})
+		u.setLease(LeaseChange{LeaseStamp: s, TTL: l.TTL, Client: client, Owner: l.Owner})
 	}
 	return l.TTL, err
 }

@@ -32,7 +32,12 @@ type Hold struct {
 	Changed uint64
 	// Left is at least what remains of it, or zero once it has ended.
 	Left time.Duration
+	// If the leader began it, Silent of so many Machines had stopped renewing. A release clears both.
+	Silent, Machines int64
 }
+
+// Automatic reports whether the leader began the hold, and no operator has overruled that.
+func (h Hold) Automatic() bool { return h.Silent > 0 }
 
 // Held reports whether the hold is in force.
 func (h Hold) Held() bool { return h.Left > 0 }
@@ -43,11 +48,17 @@ type holdVerb int64
 const (
 	holdCommanded holdVerb = iota // by an operator, whatever the state
 	holdCounted                   // the leader says how much is left of the same hold
+	holdAutomatic                 // by the leader, unless the hold has changed since it decided
 )
 
 // HoldLeases encodes an operator's hold, which replaces any other. With no time it is a release.
 func HoldLeases(c Credential, d time.Duration) Command {
 	return encodeHold(c, holdCommanded, Hold{Left: d})
+}
+
+// HoldAutomatically encodes the leader's own hold, which follows the ended one that it knows of.
+func HoldAutomatically(last Hold, d time.Duration, silent, machines int) Command {
+	return encodeHold(Server, holdAutomatic, Hold{last.Changed, d, int64(silent), int64(machines)})
 }
 
 // CountDown encodes how much is left of a hold, which may be nothing.
@@ -60,10 +71,19 @@ func encodeHold(c Credential, verb holdVerb, h Hold) Command {
 }
 
 func (h Hold) append(b []byte) []byte {
-	return schema.AppendInt(schema.AppendInt(b, int64(h.Changed)), int64(h.Left))
+	if b = schema.AppendInt(schema.AppendInt(b, int64(h.Changed)), int64(h.Left)); h.Automatic() {
+		b = schema.AppendInt(schema.AppendInt(b, h.Silent), h.Machines)
+	}
+	return b
 }
 
-func decodeHold(d *schema.Decoder) Hold { return Hold{d.Uint(), time.Duration(d.Int())} }
+func decodeHold(d *schema.Decoder) Hold {
+	h := Hold{Changed: d.Uint(), Left: time.Duration(d.Int())}
+	if len(d.Rest) > 0 {
+		h.Silent, h.Machines = d.Int(), d.Int()
+	}
+	return h
+}
 
 // LeaseHold returns the last hold, or the zero Hold.
 func LeaseHold(r backend.Reader) (Hold, error) {
@@ -91,16 +111,19 @@ func (u *update) changeHold(body []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case d.Bad || verb < holdCommanded || verb > holdCounted || next.Left < 0:
+	case d.Bad || verb < holdCommanded || verb > holdAutomatic || next.Left < 0:
 		return schema.ErrMalformed
 	case verb == holdCommanded && !next.Held() && !now.Held():
 		return ErrNotHeld
-	case verb == holdCounted && (next.Changed != now.Changed || !now.Held()):
+	case verb != holdCommanded && (next.Changed != now.Changed || now.Held() != (verb == holdCounted)):
 		return nil // the leader decided on a state that has passed
 	case verb == holdCounted && next.Held():
 		next.Left = min(next.Left, now.Left)
 	default:
 		next.Changed = now.Changed + 1
+	}
+	if verb == holdCounted {
+		next.Silent, next.Machines = now.Silent, now.Machines
 	}
 	u.batch.Put(schema.MetaBucket, leaseHoldKey, next.append(nil))
 	u.effects.Hold = &next

@@ -66,6 +66,8 @@ type Replica struct {
 
 	// LeaseHoldSeconds is what is left of a hold on leases.
 	LeaseHoldSeconds int64 `json:"leaseHoldSeconds,omitempty"`
+	// SilentMachines had stopped renewing, if the leader began that hold.
+	SilentMachines int64 `json:"silentMachines,omitempty"`
 	// NoWrites says why a leader cannot take writes, if it cannot.
 	NoWrites string `json:"noWrites,omitempty"`
 

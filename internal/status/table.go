@@ -77,6 +77,9 @@ func (c Cluster) crowdedZone() string {
 
 func (c Cluster) describeHolds(w io.Writer) {
 	if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.LeaseHoldSeconds > 0 }); i >= 0 {
+		if silent := c.Replicas[i].SilentMachines; silent > 0 {
+			fmt.Fprintf(w, "%d machines stopped renewing together. ", silent)
+		}
 		fmt.Fprintf(w, "No lease expires for %v, or until `swapline leases release`.\n", time.Duration(c.Replicas[i].LeaseHoldSeconds)*time.Second)
 	}
 	for _, hold := range []Hold{HeldByCommand, HeldByFlag} {

@@ -174,3 +174,18 @@ func TestATorrentIsRefusedAndLeavesRoom(t *testing.T) {
 		}
 	})
 }
+
+// A replica that has taken the cluster for slow probes for longer than the others, which are flooded again by its end.
+func TestAProbeGoesByTheTimeThatAllReplicasHadInCommon(t *testing.T) {
+	const quick, slow = 2 * time.Millisecond, 30 * time.Millisecond
+	now := time.Unix(1, 0)
+	b := &bound{units: 500, base: slow, probeAt: now, round: round{bound: true}}
+	write := func(took time.Duration) { now = now.Add(took); b.observe(now.Add(-took), now) }
+	write(slow)
+	for write(quick); b.probing; {
+		write(slow)
+	}
+	if b.base != quick {
+		t.Errorf("a write without the flood is taken to need %v", b.base)
+	}
+}

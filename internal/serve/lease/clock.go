@@ -21,7 +21,7 @@ type clock struct {
 	slowdown  func() int
 	blindness time.Duration
 	lastRead  time.Time
-	// held is set while an operator has stopped it.
+	// held is set while a hold has stopped it.
 	held bool
 	// stoppedAt is the last reading that found no leader.
 	stoppedAt time.Time

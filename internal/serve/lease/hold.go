@@ -30,6 +30,9 @@ func (h *hold) observe(next state.Hold) {
 			h.ends = ends
 		}
 		return
+	case next.Held() && next.Automatic():
+		h.log.Warn("most machines have stopped renewing, so leases are held: none expires until the hold ends or is released",
+			"machines", next.Silent, "of", next.Machines, "for", next.Left.Round(time.Second))
 	case next.Held():
 		h.log.Warn("an operator holds the leases: none expires until the hold ends or is released", "for", next.Left.Round(time.Second))
 	case h.Held():
@@ -53,29 +56,36 @@ func (t *Timers) ObserveHold(h state.Hold) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.clock.now() // the time up to here passed under the old one
-	t.hold.observe(h)
+	before := t.hold.Changed
+	if t.hold.observe(h); t.hold.Changed != before {
+		t.closeRoll()
+	}
 	t.clock.held = t.hold.Held()
 	t.wake.Raise()
 }
 
-// HoldLeft returns what is left of the hold, if leases are held.
-func (t *Timers) HoldLeft() (_ time.Duration, held bool) {
+// Hold returns the last hold, and what is left of it.
+func (t *Timers) Hold() (state.Hold, time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.hold.remaining(), t.hold.Held()
+	return t.hold.Hold, t.hold.remaining()
 }
 
 // tendHold reports whether leases are held, and has the leader count that down.
 func (t *Timers) tendHold(ctx context.Context) bool {
 	t.mu.Lock()
-	held, owed := t.hold.Held(), t.hold.countDown()
+	present, owed := t.hold.Hold, t.hold.countDown()
 	t.mu.Unlock()
-	if !held {
+	if !present.Held() {
 		return false
 	}
 	t.look()
 	if t.cutoff = nil; owed != nil && t.opts.IsLeader() {
-		if err := t.opts.CountDown(ctx, owed); err != nil {
+		if _, left := t.Hold(); left > stragglersTime && present.Automatic() && t.fleetIsBack(present) {
+			t.opts.Logger.Info("the machines are back, so the hold on leases will end early", "in", stragglersTime)
+			owed = state.CountDown(present, stragglersTime)
+		}
+		if err := t.opts.ChangeHold(ctx, owed); err != nil {
 			t.opts.Logger.Debug("a change of the lease hold will be retried", "error", err)
 		}
 	}

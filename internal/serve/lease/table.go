@@ -11,6 +11,7 @@ type timer struct {
 	state.LeaseStamp
 	deadline time.Duration // on the lease clock
 	era      uint32        // in which it started
+	holder   holder
 }
 
 // A table has a timer for each lease, in no order. Every replica's applier restarts

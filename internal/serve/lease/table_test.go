@@ -23,7 +23,7 @@ func TestTableAgreesWithAMap(t *testing.T) {
 			timers.remove(id)
 			delete(model, id)
 		case 1:
-			model[id] = timer{state.LeaseStamp{ID: id, Renewed: step}, at, 0}
+			model[id] = timer{state.LeaseStamp{ID: id, Renewed: step}, at, 0, holder{}}
 			timers.set(model[id])
 		case 2:
 			if got, ok := timers.get(id); got != model[id] || ok != (model[id] != timer{}) {

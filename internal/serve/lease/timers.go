@@ -66,10 +66,12 @@ type TimerOptions struct {
 	LateSomewhere func() bool
 	// Stamp and Expire propose [state.StampLeases] and the end of these leases, and wait until that is applied. Several calls may run at once.
 	Stamp, Expire func(context.Context, []state.LeaseStamp) error
-	// CountDown does the same for a change of the hold.
-	CountDown func(context.Context, state.Command) error
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// ChangeHold does the same for a change of the hold.
+	ChangeHold func(context.Context, state.Command) error
+	// AutoHold is how long to hold the leases when most machines fall silent. Zero never does.
+	AutoHold time.Duration
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
@@ -114,7 +116,7 @@ func NewTimers(opts TimerOptions) *Timers {
 	t.clock = clock{hasLeader: opts.HasLeader, slowdown: t.slowdown, blindness: opts.Blindness, lastRead: time.Now()}
 	t.hold.log = opts.Logger
 	declare.GaugeFunc("swapline_lease_hold_seconds", "What is left of the hold that keeps leases from expiring, or 0.",
-		func() float64 { left, _ := t.HoldLeft(); return left.Seconds() })
+		func() float64 { _, left := t.Hold(); return left.Seconds() })
 	declare.GaugeFunc("swapline_leases", "Leases being timed.",
 		func() float64 { return float64(t.count()) })
 	return t
@@ -139,7 +141,7 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 	}
 	now := t.clock.now()
 	for _, change := range changes {
-		t.restart(change, now)
+		t.restart(change, now, !change.OnlyStamped)
 		if t.rebuild != nil {
 			t.rebuild.observed[change.ID] = true
 		}
@@ -191,15 +193,15 @@ func (t *Timers) Run(ctx context.Context) {
 }
 
 // restart needs t.mu.
-func (t *Timers) restart(change state.LeaseChange, now time.Duration) {
+func (t *Timers) restart(change state.LeaseChange, now time.Duration, renewed bool) {
 	if change.TTL == 0 {
 		t.running.remove(change.ID)
 		return
 	}
-	fresh := timer{change.LeaseStamp, deadline(change.TTL, now), t.era}
+	fresh := timer{change.LeaseStamp, deadline(change.TTL, now), t.era, t.holderAfter(change, now, renewed)}
 	if change.OnlyStamped {
 		if running, ok := t.running.get(change.ID); ok {
-			fresh.deadline, fresh.era = running.deadline, running.era
+			fresh.deadline, fresh.era, fresh.holder = running.deadline, running.era, running.holder
 		}
 	}
 	t.running.set(fresh)
@@ -228,7 +230,7 @@ func (t *Timers) finishRebuild() error {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.rebuild == mine && !mine.observed[stored.ID] {
-			t.restart(stored, t.clock.now())
+			t.restart(stored, t.clock.now(), false)
 		}
 	})
 	t.mu.Lock()
@@ -268,6 +270,9 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 // expireAll ends the leases that were due at a time: the oldest first if they fit
 // one batch, and otherwise in the file's order. A batch that fails holds up no other.
 func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
+	if held, err := t.holdForOutage(ctx, at); held {
+		return err
+	}
 	all := t.due(at, math.MaxInt)
 	if len(all) > expiryBatch {
 		slices.SortFunc(all, func(a, b timer) int { return state.CompareLeaseIDs(a.ID, b.ID) })

@@ -64,9 +64,19 @@ func withTimers(t *testing.T, test func(*fixture)) {
 				interrupt(&f.onStamp, leases)
 				return f.Apply(state.StampLeases(leases)).Err
 			},
-			Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+			ChangeHold: func(_ context.Context, command state.Command) error {
+				f.applying.Lock()
+				defer f.applying.Unlock()
+				return f.Apply(command).Err
+			},
+			AutoHold: autoHold,
+			Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		})
-		f.Published = func(_ *backend.View, fx state.Effects) { f.timers.Observe(fx.Leases) }
+		f.Published = func(_ *backend.View, fx state.Effects) {
+			if f.timers.Observe(fx.Leases); fx.Hold != nil {
+				f.timers.ObserveHold(*fx.Hold)
+			}
+		}
 		var running sync.WaitGroup
 		running.Go(func() { f.timers.Run(t.Context()) })
 		t.Cleanup(running.Wait)

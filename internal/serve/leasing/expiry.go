@@ -44,7 +44,7 @@ func newExpiry(o Options, late lateness, holders *Holders) *Expiry {
 		LateSomewhere: func() bool { return o.Health.Late(health.LateRenewals) != health.Nowhere },
 		Blindness:     blindBeats * o.HeartbeatInterval,
 		Progress:      func() (uint64, uint64) { return o.Store.Applier.Applied(), o.Node.Status().Committed },
-		Stamp:         e.stamp, Expire: e.expire, CountDown: o.Writes.ProposeChore, Logger: o.Logger, Metrics: o.Metrics,
+		Stamp:         e.stamp, Expire: e.expire, ChangeHold: o.Writes.ProposeChore, AutoHold: o.AutoHold, Logger: o.Logger, Metrics: o.Metrics,
 	})
 	e.Timers.Rebuild()
 	return e

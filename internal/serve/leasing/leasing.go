@@ -42,6 +42,8 @@ type Options struct {
 	Migration Migration
 
 	HeartbeatInterval, ElectionTimeout time.Duration
+	// AutoHold is for [lease.TimerOptions].
+	AutoHold time.Duration
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

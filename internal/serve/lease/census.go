@@ -1,0 +1,130 @@
+package lease
+
+// The automatic hold. When most machines fall silent together, they are more likely kept out than dead.
+// A machine is the connection on which a lease was last renewed, so one with many leases counts once.
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/swapline/swapline/internal/state"
+)
+
+const (
+	// leastSilent machines must fall silent before that is taken for an outage.
+	leastSilent = 100
+	// Once all but one in absentShare machines are back, the hold lasts for stragglersTime at most.
+	absentShare    = 10
+	stragglersTime = 2 * time.Minute // the longest pause between a gRPC client's tries to connect
+)
+
+// A holder is what a timer knows of the machine that renews its lease. It is small, since the leader reads every timer often.
+type holder struct {
+	client uint32 // zero if the lease counts for no machine
+	// period is the milliseconds between the lease's last two renewals, or zero.
+	period uint32
+	ttl    uint16 // seconds
+	// back is set if the lease has been renewed during the present hold.
+	back bool
+}
+
+// heard returns when the lease was last renewed. It follows the deadline, which a loan may have moved.
+func (t timer) heard() time.Duration {
+	return t.deadline - slack - time.Duration(t.holder.ttl)*time.Second
+}
+
+// patience is how long its machine may renew nothing before it is silent. Most clients renew after a third of the TTL.
+func (h holder) patience() time.Duration {
+	period := time.Duration(h.period) * time.Millisecond
+	return max(time.Duration(h.ttl)*time.Second/2, period+period/8)
+}
+
+// holderAfter needs t.mu. A lease that comes from the file has not been renewed.
+func (t *Timers) holderAfter(change state.LeaseChange, now time.Duration, renewed bool) holder {
+	if t.opts.AutoHold == 0 || change.TTL > math.MaxUint16 {
+		return holder{}
+	}
+	h := holder{client: change.Client, ttl: uint16(change.TTL), back: renewed && t.hold.Held()}
+	if last, ok := t.running.get(change.ID); ok && !h.back {
+		h.period = uint32(max(now-last.heard(), 0).Milliseconds())
+	}
+	return h
+}
+
+// closeRoll follows each start and end of a hold, and needs t.mu. A machine that was not back when
+// a hold ran out starts no other until it has renewed again. After an operator's release, none does.
+func (t *Timers) closeRoll() {
+	for i := range t.running.timers {
+		h := &t.running.timers[i].holder
+		if !t.hold.Held() && (!h.back || !t.hold.Automatic()) {
+			h.client = 0
+		}
+		h.back = false
+	}
+}
+
+// pick copies the timers that count for a machine, so that the applier need not wait
+// while they are added up. It returns none unless at least so many of them match.
+func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, one := range t.running.timers {
+		if one.holder.client != 0 && matches(one) {
+			least--
+		}
+	}
+	if least > 0 {
+		return nil
+	}
+	counted = make([]timer, 0, len(t.running.timers))
+	for _, one := range t.running.timers {
+		if one.holder.client != 0 {
+			counted = append(counted, one)
+		}
+	}
+	return counted
+}
+
+// census counts the machines, and those of them that were silent at a time. It may count none if too few were.
+func (t *Timers) census(at time.Duration) (silent, all int) {
+	type machine struct{ heard, patience time.Duration }
+	machines := map[uint32]machine{}
+	for _, one := range t.pick(leastSilent, func(one timer) bool { return at-one.heard() > one.holder.patience() }) {
+		m := machine{one.heard(), one.holder.patience()}
+		if known, ok := machines[one.holder.client]; ok {
+			m = machine{max(m.heard, known.heard), min(m.patience, known.patience)}
+		}
+		machines[one.holder.client] = m
+	}
+	for _, m := range machines {
+		if at-m.heard > m.patience {
+			silent++
+		}
+	}
+	return silent, len(machines)
+}
+
+// holdForOutage is for a leader that found leases due at a time. It reports whether they must be held instead.
+func (t *Timers) holdForOutage(ctx context.Context, at time.Duration) (bool, error) {
+	if t.opts.AutoHold == 0 {
+		return false, nil
+	}
+	last, _ := t.Hold()
+	silent, all := t.census(at)
+	if silent < leastSilent || 2*silent <= all {
+		return false, nil
+	}
+	return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, t.opts.AutoHold, silent, all))
+}
+
+// fleetIsBack reports whether nearly as many machines have renewed during an automatic hold as there were before it.
+func (t *Timers) fleetIsBack(h state.Hold) bool {
+	enough, back := int(h.Machines-h.Machines/absentShare), map[uint32]bool{}
+	for _, one := range t.pick(enough, func(one timer) bool { return one.holder.back }) {
+		if one.holder.back {
+			back[one.holder.client] = true
+		}
+	}
+	return len(back) >= enough
+}
