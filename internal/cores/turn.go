@@ -2,6 +2,7 @@ package cores
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,6 +49,11 @@ const (
 
 // queued has an element for each deferrable task in the scheduler's queue. The others wait outside.
 var queued = make(chan struct{}, max(Most()/2, 1))
+
+var outside atomic.Int32
+
+// Deferred returns how many deferrable tasks are waiting for others to have their turns.
+func Deferred() int { return int(outside.Load()) }
 
 // A Turn makes one goroutine's bulk work give way to requests, which need a
 // processor about seven times each. Left alone, Go would run the work for 10 to
@@ -108,7 +114,9 @@ func (r Rank) giveWay() time.Duration {
 
 func (r Rank) yield() time.Duration {
 	if r == Deferrable {
+		outside.Add(1)
 		queued <- struct{}{}
+		outside.Add(-1)
 		defer func() { <-queued }()
 	}
 	return yield()

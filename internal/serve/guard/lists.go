@@ -23,7 +23,7 @@ const (
 	// A bound is reviewed every reviewTime. A review that is lateReview late has had to wait for a processor.
 	reviewTime = 5 * time.Millisecond
 	lateReview = 2 * time.Millisecond
-	// After longestStall with no start, one more list starts if there is memory. The others may only be waiting for their clients.
+	// After longestStall with no start, one more list starts unless the replica is full. The others may only be waiting for their clients.
 	longestStall = 25 * time.Millisecond
 	// mostWaitingLists each have a goroutine. A user gets only as many as it leaves free.
 	mostWaitingLists = 8192
@@ -121,7 +121,7 @@ func (g *listGate) restrain(l *lister, c state.Credential, pool *memory.Pool) {
 	for bounded := true; bounded; {
 		due := time.Now().Add(reviewTime)
 		time.Sleep(reviewTime)
-		busy, full := time.Since(due) > lateReview, pool.Short()
+		busy, full := time.Since(due) > lateReview || cores.Deferred() > 0, pool.Short() || cores.Deferred() >= floodLists
 		bounded = g.review(l, (busy || full) && g.accompanied(l.user, c), full)
 	}
 }
