@@ -37,6 +37,7 @@ type network struct {
 	listeners map[netip.AddrPort]*listener
 	wires     map[[2]*machine]*wire
 	conns     []*conn // the ends that are open
+	lastPort  uint16  // that a connection came from
 }
 
 // wire is one direction between two machines.
@@ -209,7 +210,8 @@ func (s sockets) connect(to netip.AddrPort) (net.Conn, error) {
 	if l == nil || !s.process.alive() || s.wire(s.process.machine, l.process.machine).Cut == cluster.Reset {
 		return nil, syscall.ECONNREFUSED
 	}
-	near, far := s.newConn(s.process, netip.AddrPortFrom(s.process.machine.address, 0)), s.newConn(l.process, to)
+	s.lastPort++
+	near, far := s.newConn(s.process, netip.AddrPortFrom(s.process.machine.address, s.lastPort)), s.newConn(l.process, to)
 	near.far, far.far = far, near
 	l.backlog = append(l.backlog, far)
 	l.arrival.Raise()

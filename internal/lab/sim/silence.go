@@ -17,6 +17,8 @@ import (
 // silenceFleet has a fleet stop renewing while the leader restarts. Its leases must be held until they are released, and then end.
 func (o operator) silenceFleet() {
 	const size, ttl = 120, 10
+	at := pick(o.random, o.voters())
+	o.releaseLeases(at) // the load may have left a hold
 	var fleet errgroup.Group
 	leases := make([]int64, size)
 	for i := range leases {
@@ -25,17 +27,20 @@ func (o operator) silenceFleet() {
 		})
 	}
 	o.must(fleet.Wait())
-	at := pick(o.random, o.voters())
 	o.pause(2 * ttl * time.Second)
 	o.restart(o.leaderAmong(o.voters()))
 	time.Sleep(2 * ttl * time.Second)
 	o.await(at, "have the fleet's leases", leasesLeft(at, leases, size))
+	o.releaseLeases(at)
+	time.Sleep(ttl * time.Second)
+	o.await(at, "end the fleet's leases", leasesLeft(at, leases, 0))
+}
+
+func (o operator) releaseLeases(at *machine) {
 	o.await(at, "release the leases", func(ctx context.Context) error {
 		_, err := admin.ReleaseLeases.Call(ctx, at.conn(), admin.None{})
 		return unless(state.ErrNotHeld, err)
 	})
-	time.Sleep(ttl * time.Second)
-	o.await(at, "end the fleet's leases", leasesLeft(at, leases, 0))
 }
 
 // renewOnce takes a lease, and renews it on a connection of its own.
