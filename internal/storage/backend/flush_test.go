@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/swapline/swapline/internal/wait/waittest"
@@ -25,6 +26,27 @@ func TestFileIsCleanedAndShrinksWithoutBeingAsked(t *testing.T) {
 	r.compact(199_000)
 	waittest.Until(t, "the file is a tenth of its size", func() bool { size, _ := r.Size(); return size < before/10 })
 	r.expect(200_000)
+}
+
+// The sweep crawls until the file has shrunk, and removes the rest in one step. No write follows.
+func TestFileThatShrankDuringASweepShrinksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t, func(l *limits) { *l = defaultLimits })
+		r.applyTo(200_000)
+		r.flush()
+		before, _ := r.Size()
+		r.beforeSweep.Store(new(func(*Sweep) {
+			if size, _ := r.Size(); size > before/2 {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}))
+		r.compact(199_000)
+		time.Sleep(3 * time.Minute)
+		if size, inUse := r.Size(); size > before/20 {
+			t.Errorf("the file has %d of its %d bytes left, with %d in use", size, before, inUse)
+		}
+		r.expect(200_000)
+	})
 }
 
 func TestDefragmentationLeavesLittleButWhatIsInUse(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// The file shrinks once holes are an eighth of it, and this much.
-const leastHoles = 64 << 20
+// The file shrinks once holes are an eighth of it and leastHoles, or once three quarters of it and leastFree are free.
+const leastHoles, leastFree = 64 << 20, 4 << 20
 
 // shrink moves the extent that is nearest to the end of the file into a hole, so that the end can be cut off.
 func (c *cleaner) shrink() (Cleaning, error) {
@@ -16,7 +16,7 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	i := f.space.firstFit(last.liveBlocks())
 	fits := i >= 0 && f.space.holes[i].offset < last.Offset
 	if !c.shrinking {
-		if holes < max(f.length/8, leastHoles)+c.leeway || c.newestOldPin() != 0 || !fits && c.sparsest(last, f.nextCommit()) == nil {
+		if !c.worthShrinking(last, holes, fits) {
 			cut := f.length-f.space.end >= truncateStep/2+c.leeway
 			return Cleaning{More: cut, Commit: cut}, nil
 		}
@@ -37,6 +37,18 @@ func (c *cleaner) shrink() (Cleaning, error) {
 	}
 	c.shrinking = false
 	return Cleaning{}, c.endPurge()
+}
+
+// worthShrinking takes the last extent, the bytes in the holes below it, and whether it fits one of them.
+func (c *cleaner) worthShrinking(last placed, holes int64, fits bool) bool {
+	f := c.file
+	free := f.space.freeBelow(f.length) + f.length - f.space.end
+	mostlyFree := free >= max(f.length/4*3, leastFree)+c.leeway
+	if !mostlyFree && holes < max(f.length/8, leastHoles)+c.leeway || c.newestOldPin() != 0 {
+		return false
+	}
+	// What is free past the last extent takes only commits to cut off, even if the manifest lies beyond it.
+	return fits || mostlyFree && free-holes >= f.length/4 || c.sparsest(last, f.nextCommit()) != nil
 }
 
 // startShrinking allows for the commits that the cleaner's last merges take to free their

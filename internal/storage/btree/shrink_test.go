@@ -45,3 +45,22 @@ func TestFileShrinksBehindRecordsThatFitNoHole(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallFileShrinksOnceItIsMostlyEmpty(t *testing.T) {
+	for name, kept := range map[string]int{"start": 0, "middle": 5, "end": 9} {
+		t.Run(name, func(t *testing.T) {
+			o := newOverwriter(t, 20)
+			for i, id := range o.ids {
+				if i*10/len(o.ids) != kept {
+					o.records[id] = nil
+				}
+			}
+			o.commit()
+			o.cleanFully()
+			if size := len(o.device.data); size > 5<<20 {
+				t.Errorf("2 MiB of records take %d MiB", size>>20)
+			}
+			o.check()
+		})
+	}
+}
