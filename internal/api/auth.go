@@ -30,7 +30,8 @@ func newAuthService(s *server) authService {
 }
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	reply, err := s.checkPassword(ctx, auth.Login(request))
+	login := auth.Login(request)
+	reply, err := insist(ctx, s.replica.Verdict, func() (*pb.AuthenticateResponse, error) { return s.checkPassword(ctx, login) })
 	if err == nil {
 		reply.Token, err = s.tokens.Issue(ctx, reply.Token, request.Password)
 	}
@@ -113,7 +114,9 @@ func (s authService) AuthDisable(ctx context.Context, request *pb.AuthDisableReq
 }
 
 func (s authService) AuthStatus(ctx context.Context, request *pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
-	return query[*pb.AuthStatusResponse](ctx, s.server, request, read.Linearizable)
+	return insist(ctx, s.replica.Verdict, func() (*pb.AuthStatusResponse, error) {
+		return query[*pb.AuthStatusResponse](ctx, s.server, request, read.Linearizable)
+	})
 }
 
 func (s authService) UserGet(ctx context.Context, request *pb.AuthUserGetRequest) (*pb.AuthUserGetResponse, error) {

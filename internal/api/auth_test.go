@@ -3,6 +3,7 @@ package api_test
 import (
 	"crypto/rand"
 	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -29,7 +31,16 @@ import (
 const password = "correct horse"
 
 // enableAuth makes the users root and machine. The second may use only keys under "mine/".
+// Their hashes are the cheapest: at the usual cost each takes seconds of CPU under the race detector.
 func (h harness) enableAuth(client *clientv3.Client) {
+	hash := base64.StdEncoding.EncodeToString(must(bcrypt.GenerateFromPassword([]byte(password), bcrypt.MinCost)))
+	h.enableAuthWith(client, func(name string) {
+		must(pb.NewAuthClient(client.ActiveConnection()).UserAdd(h.ctx, &pb.AuthUserAddRequest{Name: name, HashedPassword: hash}))
+	})
+}
+
+// enableAuthAtFullCost has the server hash the passwords.
+func (h harness) enableAuthAtFullCost(client *clientv3.Client) {
 	h.enableAuthWith(client, func(name string) { must(client.UserAdd(h.ctx, name, password)) })
 }
 
@@ -110,7 +121,7 @@ func (h harness) expectConfined(n *cluster.Node, root *clientv3.Client) {
 func TestMachineIsConfinedOnEveryReplica(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3})
 	follower, leader := h.follower(), must(h.Leader(h.ctx))
-	h.enableAuth(h.client(leader))
+	h.enableAuthAtFullCost(h.client(leader))
 	root := h.login("root", leader)
 	h.expectConfined(leader, root)
 	h.expectConfined(follower, root)

@@ -19,7 +19,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/internal/admin"
@@ -35,11 +34,7 @@ type tenancy struct {
 
 func startTenancy(t *testing.T) tenancy {
 	h := start(t, cluster.Options{Size: 3, TLS: true, Proxy: true, Flags: shortLog})
-	// These tests log in often, and at the usual cost each login takes seconds under the race detector.
-	client, hash := h.client(h.Node(0)), base64.StdEncoding.EncodeToString(must(bcrypt.GenerateFromPassword([]byte(password), bcrypt.MinCost)))
-	h.enableAuthWith(client, func(name string) {
-		must(pb.NewAuthClient(client.ActiveConnection()).UserAdd(h.ctx, &pb.AuthUserAddRequest{Name: name, HashedPassword: hash}))
-	})
+	h.enableAuth(h.client(h.Node(0)))
 	must(h.AddReadReplica())
 	must(h.AddPartialReplica("mine/"))
 	h.expect("start", h.WaitHealthy(h.ctx), nil)

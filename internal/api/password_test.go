@@ -64,7 +64,7 @@ func TestWrongPasswordsHoldUpNoOtherUser(t *testing.T) {
 	const guessers = 100
 	h := start(t, cluster.Options{Size: 1, Env: []string{"GOMAXPROCS=2"}})
 	n := h.Node(0)
-	h.enableAuth(h.client(n))
+	h.enableAuthAtFullCost(h.client(n))
 	ctx, stop := context.WithCancel(h.ctx)
 	var refused atomic.Int64
 	var all sync.WaitGroup
@@ -118,5 +118,25 @@ func TestNoDataDirectoryHoldsAToken(t *testing.T) {
 	}
 	if !logged {
 		t.Error("the search did not even find the last write")
+	}
+}
+
+// The timeouts are so long that the silence brings no election, and the follower does not take itself for cut off.
+func TestCallsThatClientsDoNotRepeatOutlastALeadersSilence(t *testing.T) {
+	const refusals = "swapline_refused_reads_total"
+	h := start(t, cluster.Options{Size: 2, Proxy: true, Flags: []string{"--heartbeat-interval=500", "--election-timeout=5000"}})
+	follower, leader := h.follower(), must(h.Leader(h.ctx))
+	client := h.client(follower)
+	h.enableAuth(client)
+	for name, call := range map[string]func() error{
+		"log in":      func() error { return second(client.Authenticate(h.ctx, "machine", password)) },
+		"auth status": func() error { return second(client.AuthStatus(h.ctx)) },
+	} {
+		before, done := must(follower.Metric(h.ctx, refusals)), make(chan error, 1)
+		h.Partition(cluster.BlackHole, leader)
+		go func() { done <- call() }()
+		h.expect("give a round up", follower.WaitMetric(h.ctx, refusals, before+1), nil)
+		h.Heal()
+		h.expect(name, <-done, nil)
 	}
 }

@@ -41,6 +41,8 @@ const (
 	NeedsLeader
 	// NeedsOwnLeader is a watch that asks for one. A relay brings no entries.
 	NeedsOwnLeader
+	// Unrepeated is a read that has been refused, in a call that clients do not send again.
+	Unrepeated
 	classes
 )
 
@@ -62,13 +64,13 @@ const (
 
 // policy is the one table of what a replica does with a call.
 var policy = [reasons][classes]Action{
-	//           Data, ReadIndex, Renewal, AfterLogin, NeedsLeader, NeedsOwnLeader
-	Healthy:     {Serve, Serve, Serve, Serve, Serve, Serve},
-	Relayed:     {Forward, Forward, Forward, Forward, Forward, brieflyOwn},
-	Searching:   {Wait, briefly, Wait, briefly, briefly, brieflyOwn},
-	Partitioned: {Wait, briefly, Redirect, Redirect, briefly, brieflyOwn},
-	Retiring:    {Forward, briefly, Forward, briefly, briefly, brieflyOwn},
-	Disputed:    {Redirect, briefly, Wait, Redirect, briefly, brieflyOwn},
+	//           Data, ReadIndex, Renewal, AfterLogin, NeedsLeader, NeedsOwnLeader, Unrepeated
+	Healthy:     {Serve, Serve, Serve, Serve, Serve, Serve, Serve},
+	Relayed:     {Forward, Forward, Forward, Forward, Forward, brieflyOwn, Forward},
+	Searching:   {Wait, briefly, Wait, briefly, briefly, brieflyOwn, briefly},
+	Partitioned: {Wait, briefly, Redirect, Redirect, briefly, brieflyOwn, Redirect},
+	Retiring:    {Forward, briefly, Forward, briefly, briefly, brieflyOwn, Redirect},
+	Disputed:    {Redirect, briefly, Wait, Redirect, briefly, brieflyOwn, Redirect},
 }
 
 // A new call waits for a leader for one election timeout, and an open stream for three, as in etcd.
