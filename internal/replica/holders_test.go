@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -18,10 +18,7 @@ import (
 // runHere runs a sole voter inside the test, or a read replica of these.
 func runHere(t *testing.T, follow ...string) *Replica {
 	t.Helper()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	storetest.Must(t, err)
-	urls := []string{"http://" + free.Addr().String()}
-	storetest.Must(t, free.Close())
+	urls := []string{"http://" + clustertest.FreeAddress(t)}
 	r, err := Open(Config{
 		Name: "a", DataDir: t.TempDir(), ListenPeerURLs: urls, PeerURLs: urls, ClientURLs: urls, InitialCluster: map[string][]string{"a": urls}, Follow: follow,
 		HeartbeatInterval: 100 * time.Millisecond, ElectionTimeout: time.Second, Quota: 64 << 20,

@@ -42,10 +42,8 @@ func swapline(t *testing.T, arguments ...string) (string, error) {
 }
 
 func freePort(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer listener.Close()
-	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	_, port, _ := strings.Cut(clustertest.FreeAddress(t), ":")
+	return port
 }
 
 func enableAuth(ctx context.Context, client *clientv3.Client) error {

@@ -26,6 +26,16 @@ type portPool struct {
 	held []io.Closer
 }
 
+// ReservePort returns a loopback address that nothing else takes until release is called.
+func ReservePort() (address string, release func(), _ error) {
+	var p portPool
+	addresses, err := p.reserve(1)
+	if err != nil {
+		return "", nil, err
+	}
+	return addresses[0], p.release, nil
+}
+
 func (p *portPool) reserve(count int) ([]string, error) {
 	var addresses []string
 	start := rand.IntN(portCount)

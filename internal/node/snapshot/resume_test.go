@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -155,25 +156,29 @@ func (c slowConn) Read(p []byte) (int, error) {
 }
 
 func TestDonorWaitsForAReceiverThatReadsSlowly(t *testing.T) {
-	donor, r := newDonor(t, 1000), newReplica(t)
-	donor.donor.patience.send = 2 * time.Second // less than a whole piece takes
-	conn, _ := donor.serve(t)
-	file, err := r.receiver.Fetch(t.Context(), slowConn{conn}, 0)
-	check(t, err)
-	file.Discard()
+	synctest.Test(t, func(t *testing.T) {
+		donor, r := newDonor(t, 1000), newReplica(t)
+		donor.donor.patience.send = 2 * time.Second // less than a whole piece takes
+		conn, _ := donor.serve(t)
+		file, err := r.receiver.Fetch(t.Context(), slowConn{conn}, 0)
+		check(t, err)
+		file.Discard()
+	})
 }
 
 func TestReceiverGrowsPatientWithDonorsThatAreAllSlow(t *testing.T) {
-	stream, r := newDonor(t, 100).record(t), newReplica(t)
-	r.receiver.patience.silence = 100 * time.Millisecond
-	for range maxDoublings + 1 {
-		if file, err := r.fetchFromScript(t.Context(), func(conn net.Conn) {
-			time.Sleep(250 * time.Millisecond)
-			_, _ = conn.Write(stream)
-		}); err == nil {
-			file.Discard()
-			return
+	synctest.Test(t, func(t *testing.T) {
+		stream, r := newDonor(t, 100).record(t), newReplica(t)
+		r.receiver.patience.silence = 100 * time.Millisecond
+		for range maxDoublings + 1 {
+			if file, err := r.fetchFromScript(t.Context(), func(conn net.Conn) {
+				time.Sleep(250 * time.Millisecond)
+				_, _ = conn.Write(stream)
+			}); err == nil {
+				file.Discard()
+				return
+			}
 		}
-	}
-	t.Error("every fetch gave up")
+		t.Error("every fetch gave up")
+	})
 }

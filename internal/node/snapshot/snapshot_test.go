@@ -11,6 +11,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -146,28 +147,32 @@ func TestReceiverGivesUpOnAStalledOrTricklingDonor(t *testing.T) {
 }
 
 func TestSlowButSteadyTransferOutlastsEveryTimeLimit(t *testing.T) {
-	stream, r := newDonor(t, 1000).record(t), newReplica(t)
-	r.receiver.patience = patience{silence: time.Second, window: time.Second, windowBytes: 1000}
-	file, err := r.fetchFromScript(t.Context(), func(conn net.Conn) {
-		for part := range slices.Chunk(joinFrames(splitFrames(t, stream)...), len(stream)/150) {
-			_, _ = conn.Write(part)
-			time.Sleep(10 * time.Millisecond)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		stream, r := newDonor(t, 1000).record(t), newReplica(t)
+		r.receiver.patience = patience{silence: time.Second, window: time.Second, windowBytes: 1000}
+		file, err := r.fetchFromScript(t.Context(), func(conn net.Conn) {
+			for part := range slices.Chunk(joinFrames(splitFrames(t, stream)...), len(stream)/150) {
+				_, _ = conn.Write(part)
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+		check(t, err)
+		file.Discard()
 	})
-	check(t, err)
-	file.Discard()
 }
 
 func TestDonorThatIsSlowToStartIsWaitedFor(t *testing.T) {
-	donor, r := newDonor(t, 100), newReplica(t)
-	r.receiver.patience.silence, donor.donor.patience.silence = time.Second, time.Second
-	donor.donor.opts.Ready = func(context.Context, uint64) error {
-		time.Sleep(1500 * time.Millisecond)
-		return nil
-	}
-	file, err := r.fetchFrom(t, donor, 0)
-	check(t, err)
-	file.Discard()
+	synctest.Test(t, func(t *testing.T) {
+		donor, r := newDonor(t, 100), newReplica(t)
+		r.receiver.patience.silence, donor.donor.patience.silence = time.Second, time.Second
+		donor.donor.opts.Ready = func(context.Context, uint64) error {
+			time.Sleep(1500 * time.Millisecond)
+			return nil
+		}
+		file, err := r.fetchFrom(t, donor, 0)
+		check(t, err)
+		file.Discard()
+	})
 }
 
 // begin asks for a file, reads its offer, and then reads no more.
@@ -180,11 +185,13 @@ func (r *replica) begin(t *testing.T) (net.Conn, <-chan error) {
 }
 
 func TestDonorGivesUpOnAReceiverThatStopsReading(t *testing.T) {
-	donor := newDonor(t, 1000)
-	donor.donor.patience.send = time.Second
-	_, done := donor.begin(t)
-	expectError(t, <-done, ErrStalled)
-	check(t, donor.Close()) // which fails if the file is still pinned
+	synctest.Test(t, func(t *testing.T) {
+		donor := newDonor(t, 1000)
+		donor.donor.patience.send = time.Second
+		_, done := donor.begin(t)
+		expectError(t, <-done, ErrStalled)
+		check(t, donor.Close()) // which fails if the file is still pinned
+	})
 }
 
 func TestThirdReceiverIsRefusedUntilOneLeaves(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,7 +36,6 @@ type trio struct {
 func newTrio(t *testing.T, ttl time.Duration) *trio { return newTrioAt(t, ttl, compat.Newest) }
 
 func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
-	t.Parallel()
 	c := &trio{Store: statetest.New(t), t: t, ttl: ttl}
 	var voters []state.Member
 	for id := range uint64(3) {
@@ -96,41 +96,45 @@ func (c *trio) expectValid(what string, credential state.Credential, want bool) 
 
 // Promises: access-6.
 func TestOneWrongWallClockEndsNoToken(t *testing.T) {
-	c := newTrio(t, time.Minute)
-	var right, wrong atomic.Int64
-	wrong.Store(int64(2 * time.Hour))
-	first, _ := c.run(1, &right)
-	c.run(2, &right)
-	third, stop := c.run(3, &wrong)
-	tokens := []state.Credential{c.login(first), c.login(third)}
-	for _, step := range []time.Duration{2 * time.Hour, -9 * time.Hour, 20 * time.Hour} {
-		wrong.Add(int64(step))
-		time.Sleep(5 * startPause)
-		stop()
-		wrong.Add(int64(step))
-		third, stop = c.run(3, &wrong)
-		time.Sleep(10 * startPause)
-		tokens = append(tokens, c.login(third))
-		for _, token := range tokens {
-			c.expectValid(fmt.Sprint("after steps of ", step), token, true)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTrio(t, time.Minute)
+		var right, wrong atomic.Int64
+		wrong.Store(int64(2 * time.Hour))
+		first, _ := c.run(1, &right)
+		c.run(2, &right)
+		third, stop := c.run(3, &wrong)
+		tokens := []state.Credential{c.login(first), c.login(third)}
+		for _, step := range []time.Duration{2 * time.Hour, -9 * time.Hour, 20 * time.Hour} {
+			wrong.Add(int64(step))
+			time.Sleep(5 * startPause)
+			stop()
+			wrong.Add(int64(step))
+			third, stop = c.run(3, &wrong)
+			time.Sleep(10 * startPause)
+			tokens = append(tokens, c.login(third))
+			for _, token := range tokens {
+				c.expectValid(fmt.Sprint("after steps of ", step), token, true)
+			}
 		}
-	}
+	})
 }
 
 func TestTimeWithoutAMajorityEndsNoTokenThatIsTried(t *testing.T) {
-	const ttl = 2 * time.Second
-	c := newTrio(t, ttl)
-	k, _ := c.run(1, new(atomic.Int64))
-	c.run(2, new(atomic.Int64))
-	busy, idle := c.login(k), c.login(k)
-	for _, closed := range []bool{true, false} {
-		c.closed.Store(closed)
-		for end := time.Now().Add(2 * ttl); time.Now().Before(end); time.Sleep(ttl / 10) {
-			k.Use(busy)
-			c.expectValid("a token in use", busy, true)
+	synctest.Test(t, func(t *testing.T) {
+		const ttl = 2 * time.Second
+		c := newTrio(t, ttl)
+		k, _ := c.run(1, new(atomic.Int64))
+		c.run(2, new(atomic.Int64))
+		busy, idle := c.login(k), c.login(k)
+		for _, closed := range []bool{true, false} {
+			c.closed.Store(closed)
+			for end := time.Now().Add(2 * ttl); time.Now().Before(end); time.Sleep(ttl / 10) {
+				k.Use(busy)
+				c.expectValid("a token in use", busy, true)
+			}
+			c.expectValid("an idle token", idle, closed)
 		}
-		c.expectValid("an idle token", idle, closed)
-	}
+	})
 }
 
 func TestAFloodOfLoginsOpensFewSessions(t *testing.T) {

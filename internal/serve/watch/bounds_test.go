@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -51,25 +52,27 @@ func (c *client) expectProgress(revision int64) {
 }
 
 func TestAMovedStreamWithABacklogStillTellsItsQuietWatcherWhereToResume(t *testing.T) {
-	f := newFixture(t, 0)
-	c := f.connect(nobody)
-	quiet := c.watch(key("quiet")).WatchId
-	c.watch(key("busy"))
-	f.Do(put("other", "1"), put("busy", "2"), &pb.CompactionRequest{Revision: 3})
-	f.settle()
-	f.hub.MoveAll(rpctypes.ErrGRPCStopped)
-	select {
-	case <-c.ended:
-		t.Fatal("the stream was ended with its progress unsent")
-	case <-time.After(500 * time.Millisecond): // the client is taking a large event
-	}
-	c.expect("3 PUT busy=2")
-	told := map[int64]int64{}
-	for range 2 {
-		progress := c.next()
-		told[progress.WatchId] = progress.Header.Revision
-	}
-	if err := c.awaitEnd(); told[quiet] != 3 || !errors.Is(err, ErrResume) {
-		t.Errorf("the watchers were told %v, and the stream ended with %v", told, err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		c := f.connect(nobody)
+		quiet := c.watch(key("quiet")).WatchId
+		c.watch(key("busy"))
+		f.Do(put("other", "1"), put("busy", "2"), &pb.CompactionRequest{Revision: 3})
+		f.settle()
+		f.hub.MoveAll(rpctypes.ErrGRPCStopped)
+		select {
+		case <-c.ended:
+			t.Fatal("the stream was ended with its progress unsent")
+		case <-time.After(500 * time.Millisecond): // the client is taking a large event
+		}
+		c.expect("3 PUT busy=2")
+		told := map[int64]int64{}
+		for range 2 {
+			progress := c.next()
+			told[progress.WatchId] = progress.Header.Revision
+		}
+		if err := c.awaitEnd(); told[quiet] != 3 || !errors.Is(err, ErrResume) {
+			t.Errorf("the watchers were told %v, and the stream ended with %v", told, err)
+		}
+	})
 }

@@ -60,3 +60,14 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	}
 	return c
 }
+
+// FreeAddress returns a loopback address that is the test's own. Any connection could take a port that was merely found free.
+func FreeAddress(t testing.TB) string {
+	t.Helper()
+	address, release, err := cluster.ReservePort()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	return address
+}
