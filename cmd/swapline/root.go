@@ -36,36 +36,40 @@ type rootLogin struct {
 
 // invoke calls one of Swapline's own methods, and words its error for an operator.
 func (c rootLogin) invoke(ctx context.Context, endpoints []string, method string, request, reply proto.Message) error {
-	return c.with(ctx, endpoints, func(conn *grpc.ClientConn) error { return conn.Invoke(ctx, method, request, reply) })
+	client, err := c.connect(ctx, endpoints)
+	if err == nil {
+		defer client.Close()
+		err = client.ActiveConnection().Invoke(ctx, method, request, reply)
+	}
+	return forOperator(err)
 }
 
-// ask makes a call that is safe to repeat, on one replica after another until one can answer.
+// ask logs in and makes a call that is safe to repeat, on one replica after another until one can answer.
 func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Method[Request, Reply], request Request) (reply Reply, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	err := c.with(ctx, c.Endpoints, func(conn *grpc.ClientConn) (err error) {
-		for {
-			reply, err = method.Call(ctx, conn, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-			passing := status.Code(err) == codes.Unavailable && !errors.Is(err, state.ErrNotUpgraded) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
-			if !passing || !wait.Sleep(ctx, askPause) {
-				return err
-			}
-		}
-	})
-	if err != nil && ctx.Err() != nil {
+	client, err := untilAnswered(ctx, func() (*clientv3.Client, error) { return c.connect(ctx, c.Endpoints) })
+	if err == nil {
+		defer client.Close()
+		reply, err = untilAnswered(ctx, func() (Reply, error) {
+			return method.Call(ctx, client.ActiveConnection(), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+		})
+	}
+	if err = forOperator(err); err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no replica answered at --endpoints within %v: %w", c.Timeout, err)
 	}
 	return reply, err
 }
 
-// with logs in, makes calls, and words their error for an operator.
-func (c rootLogin) with(ctx context.Context, endpoints []string, calls func(*grpc.ClientConn) error) error {
-	client, err := c.connect(ctx, endpoints)
-	if err == nil {
-		defer client.Close()
-		err = calls(client.ActiveConnection())
+// untilAnswered repeats a call for as long as its error may pass.
+func untilAnswered[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for {
+		result, err := call()
+		passing := status.Code(err) == codes.Unavailable && !errors.Is(err, state.ErrNotUpgraded) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+		if !passing || !wait.Sleep(ctx, askPause) {
+			return result, err
+		}
 	}
-	return forOperator(err)
 }
 
 // forOperator words the error of a call.
