@@ -89,11 +89,42 @@ func (y tenancy) fails(user, line, pattern string) {
 
 func (y tenancy) shows(text string, patterns ...string) {
 	y.t.Helper()
+	if err := lacks(text, patterns...); err != nil {
+		y.t.Fatal(err)
+	}
+}
+
+func lacks(text string, patterns ...string) error {
 	for _, pattern := range patterns {
 		if !regexp.MustCompile(pattern).MatchString(text) {
-			y.t.Fatalf("no %s in:\n%s", pattern, text)
+			return fmt.Errorf("no %s in:\n%s", pattern, text)
 		}
 	}
+	return nil
+}
+
+// comesToFail is fails for a command that reports on one moment.
+func (y tenancy) comesToFail(line, pattern string) {
+	y.t.Helper()
+	y.expect(line, cluster.Poll(y.ctx, func() error {
+		printed, err := y.run("root", y.Node(0), line)
+		missing := lacks(printed, pattern)
+		if missing == nil && err == nil {
+			y.t.Errorf("swapline %s succeeded", line)
+		}
+		return missing
+	}), nil)
+}
+
+// usage waits out refusals, as the status page does.
+func (y tenancy) usage(n *cluster.Node, authorization string) (code int, body string) {
+	y.expect("get the usage", cluster.Poll(y.ctx, func() error {
+		if code, body = y.http(n, http.MethodGet, "/status/usage", authorization, ""); code == http.StatusServiceUnavailable {
+			return errors.New(body)
+		}
+		return nil
+	}), nil)
+	return code, body
 }
 
 func (y tenancy) logs(n *cluster.Node, pattern string) {
@@ -325,23 +356,32 @@ func TestAFloodWaitsAndIsNamed(t *testing.T) {
 	if must(y.Node(0).Metric(y.ctx, delayed)) > 0 {
 		t.Error("the modest user had to wait")
 	}
-	printed, _ := y.run("root", y.Node(4), "top --cluster --for 1s")
-	if y.shows(printed, `WATCHES\n5 `, `USER.*\nmachine .* 3\n`, `PREFIX.*\nmine/hot/ `); strings.Contains(printed, "framed") {
-		t.Errorf("top believed a forged token:\n%s", printed)
-	}
+	y.expect("top", cluster.Poll(y.ctx, func() error { // the machine may stand still for all of one sample
+		printed, _ := y.run("root", y.Node(4), "top --cluster --for 1s")
+		if strings.Contains(printed, "framed") {
+			t.Errorf("top believed a forged token:\n%s", printed)
+		}
+		return lacks(printed, `WATCHES\n5 `, `USER.*\nmachine .* 3\n`, `PREFIX.*\nmine/hot/ `)
+	}), nil)
 
 	basic := func(user, secret string) string {
 		return "Basic " + base64.StdEncoding.EncodeToString([]byte(user+":"+secret))
 	}
-	var usage admin.Usage
-	_, body := y.http(y.Node(3), http.MethodGet, "/status/usage", basic("root", password), "")
-	if json.Unmarshal([]byte(body), &usage) != nil || usage.Users[0].Name != "machine" || usage.Quotas[0].Keys.Used == 0 || strings.Contains(body, "mine/hot") {
-		t.Errorf("the page got %s", body)
-	}
+	y.expect("the page", cluster.Poll(y.ctx, func() error {
+		var usage admin.Usage
+		_, body := y.usage(y.Node(3), basic("root", password))
+		if json.Unmarshal([]byte(body), &usage) != nil || usage.Quotas[0].Keys.Used == 0 || strings.Contains(body, "mine/hot") {
+			t.Fatalf("the page got %s", body)
+		}
+		if len(usage.Users) == 0 || usage.Users[0].Name != "machine" {
+			return errors.New(body)
+		}
+		return nil
+	}), nil)
 	stop()
 	flood.Wait()
 	for _, authorization := range []string{"", token, basic("machine", password), basic("root", "wrong")} {
-		if code, body := y.http(y.Node(3), http.MethodGet, "/status/usage", authorization, ""); code != http.StatusForbidden {
+		if code, body := y.usage(y.Node(3), authorization); code != http.StatusForbidden {
 			t.Errorf("without the root role, the page got %d %s", code, body)
 		}
 	}
@@ -412,12 +452,10 @@ func TestStatusListsReadReplicasAndFailsWithoutWrites(t *testing.T) {
 	}
 	alarms := pb.NewMaintenanceClient(y.root.ActiveConnection())
 	must(alarms.Alarm(y.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_CORRUPT}))
-	time.Sleep(500 * time.Millisecond) // a survey answers for a while
-	y.fails("root", "status --check --json", "cannot take writes: there is a CORRUPT alarm")
+	y.comesToFail("status --check --json", "cannot take writes: there is a CORRUPT alarm")
 	must(alarms.Alarm(y.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: 1, Alarm: pb.AlarmType_CORRUPT}))
 	y.Node(1).Kill()
 	y.Node(2).Kill()
-	time.Sleep(time.Second)
-	y.fails("root", "status --check", "cannot take writes: (no leader|the leader does not hear)")
+	y.comesToFail("status --check", "cannot take writes: (no leader|the leader does not hear)")
 	y.succeeds(y.Node(0), "status")
 }

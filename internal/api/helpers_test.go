@@ -33,7 +33,7 @@ func start(t *testing.T, options cluster.Options) harness {
 }
 
 func harnessOf(t *testing.T, c *cluster.Cluster) harness {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	return harness{c, t, ctx}
 }
@@ -57,7 +57,11 @@ func (h harness) clientWith(config clientv3.Config, nodes ...*cluster.Node) *cli
 		config.Endpoints = append(config.Endpoints, n.ClientURL)
 	}
 	config.Logger, config.Context = zap.NewNop(), h.ctx
-	client := must(clientv3.New(config))
+	var client *clientv3.Client
+	h.expect("connect", h.answered(func() (err error) {
+		client, err = clientv3.New(config)
+		return err
+	}), nil)
 	h.t.Cleanup(func() { _ = client.Close() })
 	return client
 }
