@@ -36,20 +36,25 @@ func (c *cleaner) shrink() (Cleaning, error) {
 		}
 	}
 	c.shrinking = false
-	return Cleaning{}, c.endPurge()
+	return Cleaning{More: c.mostlyFree()}, c.endPurge() // the last commit may have emptied it, and none need follow
 }
 
 // worthShrinking takes the last extent, the bytes in the holes below it, and whether it fits one of them.
 func (c *cleaner) worthShrinking(last placed, holes int64, fits bool) bool {
-	f := c.file
-	free := f.space.freeBelow(f.length) + f.length - f.space.end
-	mostlyFree := free >= max(f.length/4*3, leastFree)+c.leeway
+	f, mostlyFree := c.file, c.mostlyFree()
 	if !mostlyFree && holes < max(f.length/8, leastHoles)+c.leeway || c.newestOldPin() != 0 {
 		return false
 	}
 	// What is free past the last extent takes only commits to cut off, even if the manifest lies beyond it.
-	return fits || mostlyFree && free-holes >= f.length/4 || c.sparsest(last, f.nextCommit()) != nil
+	return fits || mostlyFree && f.freeBytes()-holes >= f.length/4 || c.sparsest(last, f.nextCommit()) != nil
 }
+
+func (c *cleaner) mostlyFree() bool {
+	return c.file.freeBytes() >= max(c.file.length/4*3, leastFree)+c.leeway
+}
+
+// freeBytes counts the holes, and the end that is yet to be cut off.
+func (f *File) freeBytes() int64 { return f.space.freeBelow(f.length) + f.length - f.space.end }
 
 // startShrinking allows for the commits that the cleaner's last merges take to free their
 // space. Later extents have had the choice of all holes, so the moving ends whatever is written.
