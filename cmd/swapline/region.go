@@ -65,12 +65,16 @@ func (c regionClient) await(ctx context.Context, limit time.Duration, ordered re
 func describeRoles(report region.Report) string {
 	var roles []string
 	for _, r := range report.Replicas {
-		roles = append(roles, fmt.Sprintf("%s: %s", admin.Printable([]byte(r.Name)), r.Role))
+		roles = append(roles, fmt.Sprintf("%s: %s", admin.Printable([]byte(r.Name)), cmp.Or(r.Problem, string(r.Role))))
 	}
 	return strings.Join(roles, ", ")
 }
 
 func printRegions(report region.Report) error {
+	if takeover, _ := report.LastTakeover(); takeover.Kept != 0 {
+		fmt.Printf("At %s, %s was promoted by force. It kept every write up to revision %d, and no later one.\n",
+			time.UnixMicro(takeover.At).UTC().Format(time.RFC3339), takeover.Region, takeover.Kept)
+	}
 	switch {
 	case report.Standby.Name == "":
 		_, err := fmt.Println("No standby is registered.")
@@ -81,7 +85,7 @@ func printRegions(report region.Report) error {
 		fmt.Printf("The primary is %s, and the standby is %s.\n", report.Primary.Name, report.Standby.Name)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "REGION\tNAME\tROLE\tCURRENT\tREVISION")
+	fmt.Fprintln(table, "REGION\tNAME\tROLE\tCURRENT\tREVISION\tPROBLEM")
 	for _, r := range report.Replicas {
 		current, revision := "no", "-"
 		if r.Current {
@@ -90,7 +94,7 @@ func printRegions(report region.Report) error {
 		if r.Revision != 0 {
 			revision = fmt.Sprint(r.Revision)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", r.Region, admin.Printable([]byte(r.Name)), r.Role, current, revision)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", r.Region, admin.Printable([]byte(r.Name)), r.Role, current, revision, r.Problem)
 	}
 	return table.Flush()
 }
@@ -110,7 +114,7 @@ func (c *regionStatusCommand) Run(ctx context.Context) error {
 	default:
 		err = printRegions(report)
 	}
-	if ready := report.Settled() && report.AllCurrent(); err == nil && c.Check && !ready {
+	if err == nil && c.Check && !report.Ready() {
 		return errors.New("no standby is ready to be promoted")
 	}
 	return err
@@ -125,7 +129,7 @@ type regionRegisterCommand struct {
 func (c *regionRegisterCommand) Run(ctx context.Context) error {
 	report, err := c.order(ctx, region.Order{Verb: region.Register, Region: c.Region, Replicas: c.Replicas})
 	if err == nil {
-		report, err = c.await(ctx, c.Timeout, report, region.Report.AllCurrent)
+		report, err = c.await(ctx, c.Timeout, report, region.Report.Ready)
 	}
 	if err != nil {
 		return err
@@ -188,5 +192,5 @@ func printLoss(loss region.Loss) {
 		fmt.Printf("These replicas take no part, and may have more: %q.\n", loss.Absent)
 	}
 	fmt.Println("The revision is raised and the history compacted, so watches end and caches reload.")
-	fmt.Println("If the old primary still runs, it takes writes until it can reach this region. Those are lost too.")
+	fmt.Println("If the old primary still runs, it takes writes until the promotion is over and it can reach this region. Those are lost too.")
 }

@@ -5,6 +5,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/state/schema"
@@ -37,8 +38,17 @@ func decodeReadReplica(b []byte) (_ ReadReplica, ok bool) {
 
 func listingKey(url string) []byte { return []byte(listingPrefix + url) }
 
-// ReadReplicas returns the list, in order of URL.
-func ReadReplicas(r backend.Reader) ([]ReadReplica, error) { return listedIn(r, listings) }
+// ReadReplicas returns the list, in order of URL, without those that have since become members.
+func ReadReplicas(r backend.Reader) ([]ReadReplica, error) {
+	members, err := Members(r)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := listedIn(r, listings)
+	return slices.DeleteFunc(listed, func(reader ReadReplica) bool {
+		return slices.ContainsFunc(members, func(m Member) bool { return m.Name == reader.Name && slices.Contains(m.PeerURLs, reader.URL) })
+	}), err
+}
 
 // Enrolled returns when the read replica at a URL last enrolled, or zero if it is not listed.
 func Enrolled(r backend.Reader, url string) (time.Time, error) {
@@ -71,7 +81,7 @@ func (u *update) enrol(body []byte) error {
 	if !ok {
 		return schema.ErrMalformed
 	}
-	all, err := ReadReplicas(u.r)
+	all, err := listedIn(u.r, listings)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,24 @@ type Takeover struct {
 	Region  string `json:"region"`
 	// At is when that was ordered, in Unix microseconds.
 	At int64 `json:"at"`
+	// Kept is the last revision of Cluster that the new one has. It is zero until the founding.
+	Kept int64 `json:"kept,omitempty"`
+}
+
+// LastTakeover returns the newest one, if there is any.
+func (r Regions) LastTakeover() (_ Takeover, found bool) {
+	if len(r.Takeovers) == 0 {
+		return Takeover{}, false
+	}
+	return r.Takeovers[len(r.Takeovers)-1], true
+}
+
+// Keeping returns the record with which a promoted region founds its cluster from a file at this revision.
+func (r Regions) Keeping(revision int64) Regions {
+	if r.Takeovers = slices.Clone(r.Takeovers); len(r.Takeovers) > 0 {
+		r.Takeovers[len(r.Takeovers)-1].Kept = revision
+	}
+	return r
 }
 
 // Replaced reports whether a takeover has ended a cluster.

@@ -75,7 +75,7 @@ func storeOf(founders []Standing) (id state.StoreID) {
 // draft returns the founding of a cluster from this disk's contents.
 func (s situation) draft(self Standing, founders []Standing) (_ *datadir.Founding, err error) {
 	members := append(asMembers(s.founders()), s.absentVoters()...)
-	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders), Regions: s.disk.Regions}
+	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders), Regions: s.disk.Regions.Keeping(self.Revision)}
 	for i, f := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = f.ID, f.ID, f.ClientURLs
 		founding.Version = min(founding.Version, f.Newest.OrFirst(), max(cmp.Or(f.HoldVersion, compat.Newest), s.disk.Version))

@@ -28,8 +28,9 @@ func (p *preference) review(status raft.BasicStatus) {
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
 		next, _ = n.Succession.successor()
 	}
-	switch priority, eligible := n.Health.Claim(next); {
-	case !eligible || priority <= n.Health.Place.Priority && !n.Health.Leaving() || !n.Health.CanElect():
+	priority, eligible := n.Health.Claim(next)
+	switch preferred := priority > n.Health.Place.Priority && !n.Succession.prioritiesIgnored.Load(); {
+	case !eligible || !preferred && !n.Health.Leaving() || !n.Health.CanElect():
 		p.outranked = time.Time{}
 	case p.outranked.IsZero():
 		p.outranked = now

@@ -3,6 +3,7 @@ package raftnode
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
@@ -12,7 +13,13 @@ import (
 )
 
 // Succession passes the lead from this node to another voter.
-type Succession struct{ node *Node }
+type Succession struct {
+	node              *Node
+	prioritiesIgnored atomic.Bool
+}
+
+// IgnorePriorities says whether this node keeps the lead though another voter outranks it.
+func (s *Succession) IgnorePriorities(ignore bool) { s.prioritiesIgnored.Store(ignore) }
 
 // successor returns the voter best placed to lead next, if any: of the fit ones with
 // the highest priority, or else of all, the one whose log goes furthest.

@@ -62,6 +62,8 @@ type Agent struct {
 	role role
 	// worked is when Working last held.
 	worked atomic.Pointer[time.Time]
+	// reachesStandby is what a member's last patrol found.
+	reachesStandby atomic.Bool
 }
 
 // New registers the agent's calls with the network.
@@ -93,6 +95,7 @@ func (a *Agent) Run(ctx context.Context) {
 		}
 		switch {
 		case a.Node != nil:
+			a.Node.Succession.IgnorePriorities(a.known().Switching) // they could send the lead back to the old primary
 			err = errors.Join(err, leader.step(ctx))
 		case working && a.Region != "":
 			err = errors.Join(err, a.enlist(ctx))

@@ -26,6 +26,8 @@ type card struct {
 	// Promoting is set from an order to found a cluster until the founding.
 	Promoting bool
 	Working   bool
+	// ReachesStandby is set at a member that would hear of a forced promotion.
+	ReachesStandby bool
 	// Silence is how long ago it was last working, or zero if it has not been since it started.
 	Silence time.Duration
 
@@ -42,7 +44,7 @@ func (a *Agent) card() (card, error) {
 	members, err := state.Members(view)
 	own := card{
 		Name: a.Name, Region: a.Region, PeerURLs: a.PeerURLs, Store: a.Store.StoreID(), Cluster: id.Cluster,
-		ReadReplica: id.ReadReplica, Promoting: id.Promoting(), Working: a.Working(),
+		ReadReplica: id.ReadReplica, Promoting: id.Promoting(), Working: a.Working(), ReachesStandby: a.reachesStandby.Load(),
 		Regions: id.Regions, Members: members, Applied: view.Mark().Index, Revision: view.Mark().Revision,
 	}
 	if worked := a.worked.Load(); worked != nil {

@@ -64,6 +64,9 @@ func (a *Agent) Obey(ctx context.Context, order Order) (Report, error) {
 	default:
 		err = status.Errorf(codes.InvalidArgument, "swapline: there is no order %.50q", order.Verb)
 	}
+	if err == nil { // an order that had nothing to do went by the file, which may be ahead
+		err = a.noteRegions()
+	}
 	return Report{Regions: a.known(), Loss: loss}, err
 }
 

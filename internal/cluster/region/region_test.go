@@ -78,3 +78,19 @@ func TestNobodyYieldsToAMinorityOfFounders(t *testing.T) {
 		t.Error("a founding counts with other than a majority")
 	}
 }
+
+func TestStandbyIsNotReadyWhileAVoterWouldMissItsPromotion(t *testing.T) {
+	for problem, voter := range map[string]card{
+		"":                         {Region: "east", Working: true, ReachesStandby: true},
+		"cannot reach the standby": {Region: "east", Working: true},
+		"lacks --region east":      {Working: true, ReachesStandby: true},
+	} {
+		report := Report{
+			Regions:  state.Regions{Primary: state.Region{Name: "east", Replicas: membersOf("a")}},
+			Replicas: []Replica{{Region: "east", Role: Voter, Current: true, Problem: voter.problemIn("east")}},
+		}
+		if report.Replicas[0].Problem != problem || report.Ready() != (problem == "") {
+			t.Errorf("%q: the report is %+v, and ready: %v", problem, report, report.Ready())
+		}
+	}
+}

@@ -35,6 +35,8 @@ type Replica struct {
 	// Current is set if it hears a leader, and has saved the record of the regions.
 	Current  bool  `json:"current"`
 	Revision int64 `json:"revision"`
+	// Problem is what would go wrong for it in a promotion, if anything.
+	Problem string `json:"problem,omitempty"`
 }
 
 func (a *Agent) report(ctx context.Context) Report {
@@ -45,10 +47,21 @@ func (a *Agent) report(ctx context.Context) Report {
 		for _, m := range region.Replicas {
 			c, _ := cardOf(m.Name, cards)
 			current := c.Working && c.Cluster == id.Cluster && !c.Promoting && c.Regions.Serial >= report.Serial
-			report.Replicas = append(report.Replicas, Replica{region.Name, m.Name, c.roleIn(id.Cluster), current, c.Revision})
+			report.Replicas = append(report.Replicas, Replica{region.Name, m.Name, c.roleIn(id.Cluster), current, c.Revision, c.problemIn(region.Name)})
 		}
 	}
 	return report
+}
+
+func (c card) problemIn(region string) string {
+	switch {
+	case !c.Working:
+	case c.Region != region:
+		return "lacks --region " + region
+	case !c.ReadReplica && !c.ReachesStandby:
+		return "cannot reach the standby"
+	}
+	return ""
 }
 
 func (c card) roleIn(cluster uint64) Role {
@@ -73,7 +86,7 @@ func (r Report) Settled() bool {
 	return !r.Switching && isMajority(len(voters), r.Primary)
 }
 
-// AllCurrent reports whether every registered replica is.
-func (r Report) AllCurrent() bool {
-	return !slices.ContainsFunc(r.Replicas, func(m Replica) bool { return !m.Current })
+// Ready reports whether the standby could be promoted now, in either way.
+func (r Report) Ready() bool {
+	return r.Settled() && !slices.ContainsFunc(r.Replicas, func(m Replica) bool { return !m.Current || m.Problem != "" })
 }

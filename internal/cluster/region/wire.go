@@ -15,7 +15,7 @@ import (
 func encodeCard(c card) ([]byte, error) {
 	return proto.Marshal(&regionpb.Card{
 		Name: c.Name, Region: c.Region, PeerUrls: c.PeerURLs, Store: uint64(c.Store), Cluster: c.Cluster,
-		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, SilenceNanos: int64(c.Silence),
+		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, SilenceNanos: int64(c.Silence),
 		Regions: packRegions(c.Regions), Members: convert(c.Members, packMember), Applied: c.Applied, Revision: c.Revision,
 	})
 }
@@ -25,7 +25,7 @@ func decodeCard(body []byte) (card, error) {
 	err := proto.Unmarshal(body, &c)
 	return card{
 		Name: c.Name, Region: c.Region, PeerURLs: c.PeerUrls, Store: state.StoreID(c.Store), Cluster: c.Cluster,
-		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, Silence: time.Duration(c.SilenceNanos),
+		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, Silence: time.Duration(c.SilenceNanos),
 		Regions: unpackRegions(c.Regions), Members: convert(c.Members, unpackMember), Applied: c.Applied, Revision: c.Revision,
 	}, err
 }
@@ -52,7 +52,7 @@ func packRegions(r state.Regions) *regionpb.Regions {
 		return &regionpb.Region{Name: r.Name, Replicas: convert(r.Replicas, packMember)}
 	}
 	takeover := func(t state.Takeover) *regionpb.Takeover {
-		return &regionpb.Takeover{Cluster: t.Cluster, Region: t.Region, AtUnixMicros: t.At}
+		return &regionpb.Takeover{Cluster: t.Cluster, Region: t.Region, AtUnixMicros: t.At, Kept: t.Kept}
 	}
 	return &regionpb.Regions{Serial: r.Serial, Primary: region(r.Primary), Standby: region(r.Standby), Switching: r.Switching, Takeovers: convert(r.Takeovers, takeover)}
 }
@@ -62,7 +62,7 @@ func unpackRegions(r *regionpb.Regions) state.Regions {
 		return state.Region{Name: r.GetName(), Replicas: convert(r.GetReplicas(), unpackMember)}
 	}
 	takeover := func(t *regionpb.Takeover) state.Takeover {
-		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros}
+		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros, Kept: t.Kept}
 	}
 	return state.Regions{
 		Serial: r.GetSerial(), Primary: region(r.GetPrimary()), Standby: region(r.GetStandby()), Switching: r.GetSwitching(), Takeovers: convert(r.GetTakeovers(), takeover),

@@ -43,7 +43,9 @@ func (p patrol) run(ctx context.Context) {
 			regions.Primary.Replicas = nil
 		}
 		cards := p.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas)
-		cutOff = regions.Switching || !slices.ContainsFunc(cards, func(c card) bool { return c.Working && lists(regions.Standby.Replicas, c.PeerURLs) })
+		standby := those(cards, func(c card) bool { return lists(regions.Standby.Replicas, c.PeerURLs) })
+		p.reachesStandby.Store(len(standby) > 0)
+		cutOff = regions.Switching || !slices.ContainsFunc(standby, func(c card) bool { return c.Working })
 		if why := p.judge(cards); why != nil {
 			p.Stop(why)
 			return
@@ -93,8 +95,9 @@ func switchedWithout(c card, id datadir.Identity) bool {
 }
 
 func (p patrol) yieldTo(c card) error {
+	takeover, _ := c.Regions.LastTakeover()
 	doubt := &store.Doubt{Keep: true, Reason: fmt.Sprintf("the region %q was promoted by force, and cluster %x has taken this one's place: "+
-		"this disk may hold acknowledged writes that it lacks", c.Regions.Takeovers[len(c.Regions.Takeovers)-1].Region, c.Cluster)}
+		"this disk may hold acknowledged writes after revision %d, which it lacks", takeover.Region, c.Cluster, takeover.Kept)}
 	if p.Region != "" || p.Node == nil {
 		members := c.Members
 		if len(members) == 0 { // it has only just yielded itself

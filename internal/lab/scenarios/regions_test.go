@@ -16,7 +16,9 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -54,12 +56,12 @@ func startRegions(t *testing.T, size int) *regions {
 	id, s.east = s.initStore(s.Node(0)), s.Nodes()
 	s.must(s.StartAll())
 	s.whole(s.east...)
+	s.rootAndApp(s.east[0])
 	for range size {
 		s.succeeds(s.AddReadReplica())
 	}
 	s.west = s.Others(s.east...)
 	s.connect()
-	s.rootAndApp(s.east[0])
 	s.must(s.WaitHealthy(s.within(patience)))
 	return s
 }
@@ -97,15 +99,68 @@ func (s *regions) region(at []*node, args ...string) (output string) {
 	return output
 }
 
+// refuses requires that a command never succeeds. On a busy machine it may first be refused for another reason.
 func (s *regions) refuses(why string, at []*node, args ...string) {
 	s.t.Helper()
-	if output, err := s.tryRegion(at, args...); err == nil || !strings.Contains(output, why) {
-		s.t.Fatalf("swapline region %v is not refused with %q: %s", args, why, output)
+	s.eventually(fmt.Sprintf("swapline region %v is refused with %q", args, why), func() error {
+		output, err := s.tryRegion(at, args...)
+		if err == nil {
+			s.t.Fatalf("swapline region %v is not refused with %q: %s", args, why, output)
+		} else if strings.Contains(output, why) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (s *regions) app(at []*node) (client *clientv3.Client) {
+	s.t.Helper()
+	s.eventually("a login", func() (err error) {
+		client, err = clientv3.New(clientv3.Config{Endpoints: urlsOf(at, clientURL), TLS: s.ClientTLS(), Username: "app", Password: "SECRET", Logger: zap.NewNop()})
+		return err
+	})
+	s.t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// expectKeys judges the first answer. A read across the regions has little of its 300 ms to spare, so a busy machine may refuse it.
+func (s *regions) expectKeys(client *clientv3.Client, want ...string) {
+	s.t.Helper()
+	var all *clientv3.GetResponse
+	s.eventually("a read", func() (err error) {
+		all, err = client.Get(s.within(requestTimeout), "/app/", clientv3.WithPrefix())
+		return err
+	})
+	if !slices.EqualFunc(all.Kvs, want, func(kv *mvccpb.KeyValue, key string) bool { return string(kv.Key) == key }) {
+		s.t.Errorf("the keys at %v are %v, want %q", client.Endpoints(), all.Kvs, want)
 	}
 }
 
-func (s *regions) app(at []*node) *clientv3.Client {
-	return clustertest.Client(s.t, clientv3.Config{Endpoints: urlsOf(at, clientURL), TLS: s.ClientTLS(), Username: "app", Password: "SECRET"})
+// hold keeps a key on a lease of 10 s until the test ends. etcd's client gives a lease up after that long
+// with no answer, though the cluster has kept it, so it is then asked again.
+func (s *regions) hold(client *clientv3.Client, key string) {
+	s.t.Helper()
+	ctx := s.t.Context()
+	s.eventually("a leased key", func() error {
+		lease, err := client.Grant(ctx, 10)
+		if err != nil {
+			return err
+		}
+		var holder sync.WaitGroup
+		s.t.Cleanup(holder.Wait)
+		holder.Go(func() {
+			var longest time.Duration
+			for last := time.Now(); wait.Sleep(ctx, 10*time.Millisecond); {
+				answers, _ := client.KeepAlive(ctx, lease.ID) // closed after an error
+				for range answers {
+					longest, last = max(longest, time.Since(last)), time.Now()
+				}
+			}
+			s.t.Logf("keep-alives were answered at most %v apart", longest)
+		})
+		_, err = client.Put(ctx, key, "", clientv3.WithLease(lease.ID))
+		return err
+	})
 }
 
 func (s *regions) save(client *clientv3.Client, key string) (revision int64) {
@@ -154,23 +209,20 @@ func TestPlannedSwitchAndBackKeepWritesLeasesWatchesAndTokens(t *testing.T) {
 	first := s.save(clients[0], "/app/counted")
 	var watches []clientv3.WatchChan
 	for i, client := range clients {
-		lease, err := client.Grant(ctx, 10)
-		s.must(err)
-		s.succeeds(client.Put(ctx, fmt.Sprint("/app/leased/", i), "", clientv3.WithLease(lease.ID)))
-		s.succeeds(client.KeepAlive(ctx, lease.ID))
+		s.hold(client, fmt.Sprint("/app/leased/", i))
 		watches = append(watches, client.Watch(ctx, "/app/counted", clientv3.WithRev(first)))
 	}
 
 	s.underLoad(torture.Load{Seed: 1, Rate: 60, User: "root", Password: "SECRET", OthersCompact: true}, func() {
 		began := time.Now()
 		pause := s.longestPause(clients, func() {
-			s.matches(s.region(s.east, "promote", "west"), `The primary is west`, `west +replica-6 +voter +yes`, `east +replica-1 +read replica`)
+			s.matches(s.region(s.east, "promote", "west"), `The primary is west`)
 		})
 		t.Logf("the switch took %v, and writes paused for at most %v", time.Since(began), pause)
 		s.matches(s.region(s.west, "promote", "west"), `The primary is west`)
+		s.matches(s.region(s.west, "status", "--check"), `west +replica-6 +voter +yes`, `east +replica-1 +read replica`)
 
 		// On the way back the command is gone at once, a replica needs a file, and the voters are killed in turn.
-		s.region(s.west, "status", "--check")
 		s.longestPause(clients, func() {
 			s.refuses("the order stands", s.west, "promote", "east", "--wait=1ms", asRoot)
 			s.must(s.east[2].Wipe())
@@ -217,7 +269,7 @@ func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 	s.region(s.west, "register", "west", "replica-4", "replica-5", "replica-6")
 	east, west := s.app(s.east), s.app(s.west)
 	kept := s.save(east, "/app/kept")
-	s.succeeds(s.app(s.west[:1]).Get(ctx, "/app/kept"))
+	s.expectKeys(s.app(s.west[:1]), "/app/kept")
 	whole, err := s.AddReadReplica()
 	s.must(err)
 	partial, err := s.AddPartialReplica("/app/")
@@ -236,8 +288,10 @@ func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 	s.matches(s.region(s.west, "status"), `The primary is east`, `replica-1 +unreachable`, `replica-4 +read replica +no`)
 
 	began := time.Now()
-	s.matches(s.region(s.west, "promote", "west", "--force"), fmt.Sprintf(`up to revision %d\.`, kept), `The primary is west`)
-	t.Logf("the promotion took %v", time.Since(began))
+	for range 2 { // as if the first had been interrupted
+		s.matches(s.region(s.west, "promote", "west", "--force"), fmt.Sprintf(`It kept every write up to revision %d,`, kept), `The primary is west`)
+		t.Logf("promoted after %v", time.Since(began))
+	}
 	if raised := s.save(west, "/app/new"); raised < began.UnixMicro() {
 		t.Errorf("the revision is %d, which is not raised as by a restore", raised)
 	}
@@ -267,10 +321,7 @@ func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 	s.region(s.east, "promote", "east")
 	s.must(s.WaitHealthy(s.within(patience)))
 	for _, client := range []*clientv3.Client{east, s.app([]*node{whole}), s.app([]*node{partial})} {
-		all, err := client.Get(ctx, "/app/", clientv3.WithPrefix())
-		if s.must(err); len(all.Kvs) != 2 || string(all.Kvs[0].Key) != "/app/kept" || string(all.Kvs[1].Key) != "/app/new" {
-			t.Errorf("back in the first region, the keys are %v", all.Kvs)
-		}
+		s.expectKeys(client, "/app/kept", "/app/new")
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/region"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/history"
@@ -51,6 +52,9 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 	t := &twoRegions{o, site{"east", o.voters()}, site{"west", o.machines[o.Voters:]}, map[string]int{}}
 	t.equip(t.primary, t.standby)
 	t.equip(t.standby, t.primary)
+	for _, m := range t.primary.machines {
+		m.config.Place.Priority = 1
+	}
 	t.link(cluster.Link{Delay: betweenRegions})
 	report := history.NewReport()
 	err := o.try(func() {
@@ -111,11 +115,12 @@ func tryOrder(ctx context.Context, at *machine, order region.Order) (region.Repo
 }
 
 // order repeats an order, at any of the machines, until one takes it.
-func (t *twoRegions) order(among []*machine, order region.Order) {
-	t.await(among[0], fmt.Sprint("take the order ", order), func(ctx context.Context) error {
-		_, err := tryOrder(ctx, pick(t.random, among), order)
+func (t *twoRegions) order(among []*machine, order region.Order) (report region.Report) {
+	t.await(among[0], fmt.Sprint("take the order ", order), func(ctx context.Context) (err error) {
+		report, err = tryOrder(ctx, pick(t.random, among), order)
 		return err
 	})
+	return report
 }
 
 func (t *twoRegions) register() {
@@ -127,8 +132,13 @@ func (t *twoRegions) register() {
 	t.awaitRest()
 }
 
+// promote gives the order twice, as a command does whose reply was lost.
 func (t *twoRegions) promote() {
-	t.order(t.machines, region.Order{Verb: region.Promote, Region: t.standby.name})
+	for range 2 {
+		if report := t.order(t.machines, region.Order{Verb: region.Promote, Region: t.standby.name}); report.Primary.Name != t.standby.name {
+			t.must(fmt.Errorf("the promotion of %s is answered with %+v", t.standby.name, report))
+		}
+	}
 	t.primary, t.standby = t.standby, t.primary
 }
 
@@ -150,7 +160,7 @@ func (t *twoRegions) awaitRest() {
 		miscast := func(r region.Replica) bool {
 			return r.Role != map[string]region.Role{t.primary.name: region.Voter, t.standby.name: region.ReadReplica}[r.Region]
 		}
-		if err == nil && (!report.Settled() || !report.AllCurrent() || len(report.Replicas) != len(t.machines) || slices.ContainsFunc(report.Replicas, miscast)) {
+		if err == nil && (!report.Ready() || len(report.Replicas) != len(t.machines) || slices.ContainsFunc(report.Replicas, miscast)) {
 			err = fmt.Errorf("it reports %+v", report)
 		}
 		return err
@@ -162,7 +172,7 @@ func (t *twoRegions) awaitRest() {
 	t.requireAllServe()
 }
 
-// switchCalmly requires that a switch takes no new disk, and that a client of either region can always write soon.
+// switchCalmly requires that a switch takes no new disk and one election, and that a client of either region can always write soon.
 func (t *twoRegions) switchCalmly() {
 	t.tell("switch")
 	ctx, stop := context.WithCancel(t.ctx)
@@ -172,6 +182,7 @@ func (t *twoRegions) switchCalmly() {
 	for i, s := range []site{t.primary, t.standby} {
 		writers.Go(func() { pauses[i] = longestGap(ctx, s.machines) })
 	}
+	term := t.term()
 	t.promote()
 	t.awaitRest()
 	stop()
@@ -183,6 +194,19 @@ func (t *twoRegions) switchCalmly() {
 	if !slices.Equal(logs, t.logIDs()) {
 		t.must(errors.New("a replica has given up its disk in a planned switch"))
 	}
+	if elections := raftnode.ElectionsBetween(term, t.term()); elections != 1 {
+		t.must(fmt.Errorf("a planned switch took %d elections", elections))
+	}
+}
+
+func (t *twoRegions) term() (term uint64) {
+	m := t.primary.machines[0]
+	t.await(m, "tell its term", func(ctx context.Context) error {
+		status, err := pb.NewMaintenanceClient(m.conn()).Status(ctx, &pb.StatusRequest{})
+		term = status.GetRaftTerm()
+		return err
+	})
+	return term
 }
 
 func (t *twoRegions) logIDs() (ids []string) {
@@ -344,6 +368,9 @@ func (t *twoRegions) losePrimary() {
 	}
 	t.primary, t.standby = t.standby, t.primary
 	saved, keptBefore := t.requireTakeover(present[1], kept, lost.revision), keptDisks(old)
+	if takeover, _ := t.order(present[1:2], region.Order{Verb: region.Status}).LastTakeover(); takeover.Kept < kept.revision || takeover.Kept >= lost.revision {
+		t.must(fmt.Errorf("revision %d is kept and %d is lost, but the record is %+v", kept.revision, lost.revision, takeover))
+	}
 
 	t.link(cluster.Link{Delay: betweenRegions})
 	if t.start(absent...); dark {

@@ -25,22 +25,23 @@ const (
 
 // Card answers CallRegionCard.
 type Card struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	PeerUrls      []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
-	Store         uint64                 `protobuf:"fixed64,4,opt,name=store,proto3" json:"store,omitempty"`
-	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	ReadReplica   bool                   `protobuf:"varint,6,opt,name=read_replica,json=readReplica,proto3" json:"read_replica,omitempty"`
-	Promoting     bool                   `protobuf:"varint,7,opt,name=promoting,proto3" json:"promoting,omitempty"`
-	Working       bool                   `protobuf:"varint,8,opt,name=working,proto3" json:"working,omitempty"`
-	SilenceNanos  int64                  `protobuf:"varint,9,opt,name=silence_nanos,json=silenceNanos,proto3" json:"silence_nanos,omitempty"`
-	Regions       *Regions               `protobuf:"bytes,10,opt,name=regions,proto3" json:"regions,omitempty"`
-	Members       []*Member              `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
-	Applied       uint64                 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
-	Revision      int64                  `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region         string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	PeerUrls       []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
+	Store          uint64                 `protobuf:"fixed64,4,opt,name=store,proto3" json:"store,omitempty"`
+	Cluster        uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	ReadReplica    bool                   `protobuf:"varint,6,opt,name=read_replica,json=readReplica,proto3" json:"read_replica,omitempty"`
+	Promoting      bool                   `protobuf:"varint,7,opt,name=promoting,proto3" json:"promoting,omitempty"`
+	Working        bool                   `protobuf:"varint,8,opt,name=working,proto3" json:"working,omitempty"`
+	SilenceNanos   int64                  `protobuf:"varint,9,opt,name=silence_nanos,json=silenceNanos,proto3" json:"silence_nanos,omitempty"`
+	Regions        *Regions               `protobuf:"bytes,10,opt,name=regions,proto3" json:"regions,omitempty"`
+	Members        []*Member              `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
+	Applied        uint64                 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	Revision       int64                  `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
+	ReachesStandby bool                   `protobuf:"varint,14,opt,name=reaches_standby,json=reachesStandby,proto3" json:"reaches_standby,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Card) Reset() {
@@ -162,6 +163,13 @@ func (x *Card) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Card) GetReachesStandby() bool {
+	if x != nil {
+		return x.ReachesStandby
+	}
+	return false
 }
 
 // Promotion is the body of CallPledge.
@@ -350,6 +358,7 @@ type Takeover struct {
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	AtUnixMicros  int64                  `protobuf:"varint,3,opt,name=at_unix_micros,json=atUnixMicros,proto3" json:"at_unix_micros,omitempty"`
+	Kept          int64                  `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +410,13 @@ func (x *Takeover) GetRegion() string {
 func (x *Takeover) GetAtUnixMicros() int64 {
 	if x != nil {
 		return x.AtUnixMicros
+	}
+	return 0
+}
+
+func (x *Takeover) GetKept() int64 {
+	if x != nil {
+		return x.Kept
 	}
 	return 0
 }
@@ -485,7 +501,7 @@ var File_internal_cluster_region_regionpb_region_proto protoreflect.FileDescript
 
 const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\"\x9c\x03\n" +
+	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\"\xc5\x03\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1b\n" +
@@ -500,7 +516,8 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	" \x01(\v2\x18.swapline.region.RegionsR\aregions\x121\n" +
 	"\amembers\x18\v \x03(\v2\x17.swapline.region.MemberR\amembers\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x1a\n" +
-	"\brevision\x18\r \x01(\x03R\brevision\"t\n" +
+	"\brevision\x18\r \x01(\x03R\brevision\x12'\n" +
+	"\x0freaches_standby\x18\x0e \x01(\bR\x0ereachesStandby\"t\n" +
 	"\tPromotion\x122\n" +
 	"\aregions\x18\x01 \x01(\v2\x18.swapline.region.RegionsR\aregions\x123\n" +
 	"\bfounders\x18\x02 \x03(\v2\x17.swapline.region.MemberR\bfounders\"\xde\x01\n" +
@@ -512,11 +529,12 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\ttakeovers\x18\x05 \x03(\v2\x19.swapline.region.TakeoverR\ttakeovers\"Q\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\breplicas\x18\x02 \x03(\v2\x17.swapline.region.MemberR\breplicas\"b\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.swapline.region.MemberR\breplicas\"v\n" +
 	"\bTakeover\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12$\n" +
-	"\x0eat_unix_micros\x18\x03 \x01(\x03R\fatUnixMicros\"\x84\x01\n" +
+	"\x0eat_unix_micros\x18\x03 \x01(\x03R\fatUnixMicros\x12\x12\n" +
+	"\x04kept\x18\x04 \x01(\x03R\x04kept\"\x84\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
