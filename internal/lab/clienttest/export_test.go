@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,46 +21,26 @@ import (
 )
 
 // survey describes all that an export must carry, as the user "app" and root see it.
-func (s *swap) survey(c *cluster.Cluster, floor int64) (lines []string) {
+func (s *swap) survey(c *cluster.Cluster, floor int64) []string {
 	root := clustertest.Client(s.t, clientv3.Config{Endpoints: c.Endpoints(), Username: "root", Password: "r"})
 	app := clustertest.Client(s.t, clientv3.Config{Endpoints: c.Endpoints(), Username: "app", Password: "a"})
-	add := func(parts ...any) { lines = append(lines, fmt.Sprintln(parts...)) }
-	now, denied := app.Get(s.ctx, "other")
-	add(now, denied)
+	dump := clustertest.Dump{T: s.t}
+	dump.Add(app.Get(s.ctx, "other"))
 	now, err := app.Get(s.ctx, "k", clientv3.WithPrefix())
 	s.check(err)
 	for revision := floor - 1; revision <= now.Header.Revision+1; revision++ {
-		past, err := app.Get(s.ctx, "k", clientv3.WithPrefix(), clientv3.WithRev(revision))
-		if add(revision, err); err == nil {
-			add(past.Kvs)
-		}
+		dump.Keys(s.ctx, app, "k", revision)
 	}
 	if floor < now.Header.Revision {
-		for events := range app.Watch(s.ctx, "k", clientv3.WithPrefix(), clientv3.WithRev(floor)) {
-			s.check(events.Err())
-			for _, event := range events.Events {
-				add(event.Type, event.Kv)
-			}
-			if events.Events[len(events.Events)-1].Kv.ModRevision == now.Header.Revision {
-				break
-			}
-		}
+		dump.Events(s.ctx, app, "k", floor, now.Header.Revision)
 	}
-	leases, err := root.Leases(s.ctx)
-	s.check(err)
-	slices.SortFunc(leases.Leases, func(a, b clientv3.LeaseStatus) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
-	for _, lease := range leases.Leases {
-		held, err := root.TimeToLive(s.ctx, lease.ID, clientv3.WithAttachedKeys())
-		s.check(err)
-		slices.SortFunc(held.Keys, slices.Compare)
-		add(lease.ID, held.GrantedTTL, held.Keys)
-	}
+	dump.Leases(s.ctx, root)
 	user, err := root.UserGet(s.ctx, "app")
 	s.check(err)
 	role, err := root.RoleGet(s.ctx, "keys")
 	s.check(err)
-	add(user.Roles, role.Perm)
-	return lines
+	dump.Add(user.Roles, role.Perm)
+	return dump.Lines
 }
 
 // fillForExport makes a history with a deletion at its floor, which it returns.

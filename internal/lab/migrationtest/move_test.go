@@ -18,7 +18,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/history"
 	"github.com/swapline/swapline/internal/migrate"
 )
 
@@ -134,60 +133,35 @@ func (m *move) fill(c *clientv3.Client, prefix string, keys int, value func() st
 }
 
 // survey describes a store through its API alone: the keys at its floor and now, every event between, the leases, users and roles.
-func (m *move) survey(c *clientv3.Client, floor int64) (lines []string) {
+func (m *move) survey(c *clientv3.Client, floor int64) []string {
 	m.t.Helper()
-	add := func(parts ...any) { lines = append(lines, fmt.Sprintln(parts...)) }
+	dump := clustertest.Dump{T: m.t}
 	var newest int64
 	for _, revision := range []int64{floor - 1, floor, 0} {
-		all, err := c.Get(m.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision))
-		if add(err); err == nil {
-			newest = all.Header.Revision
-			add(newest, all.Count)
-			for _, kv := range all.Kvs {
-				add(string(kv.Key), history.Digest(kv.Value), kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease)
-			}
-		}
+		newest = max(newest, dump.Keys(m.ctx, c, "", revision))
 	}
-	watching, stop := context.WithCancel(m.ctx)
-	defer stop()
-	for events := range c.Watch(watching, "", clientv3.WithPrefix(), clientv3.WithRev(floor), clientv3.WithPrevKV()) {
-		m.check(events.Err())
-		for _, e := range events.Events {
-			add(e.Type, string(e.Kv.Key), history.Digest(e.Kv.Value), e.Kv.CreateRevision, e.Kv.ModRevision, e.Kv.Version, e.Kv.Lease, e.PrevKv.GetModRevision())
-		}
-		if events.Events[len(events.Events)-1].Kv.ModRevision == newest {
-			break
-		}
-	}
-	leases, err := c.Leases(m.ctx)
-	m.check(err)
-	slices.SortFunc(leases.Leases, func(a, b clientv3.LeaseStatus) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
-	for _, lease := range leases.Leases {
-		held, err := c.TimeToLive(m.ctx, lease.ID, clientv3.WithAttachedKeys())
-		m.check(err)
-		slices.SortFunc(held.Keys, slices.Compare)
-		add(lease.ID, held.GrantedTTL, held.Keys)
-	}
+	dump.Events(m.ctx, c, "", floor, newest, clientv3.WithPrevKV())
+	dump.Leases(m.ctx, c)
 	status, err := c.AuthStatus(m.ctx)
 	m.check(err)
 	users, err := c.UserList(m.ctx)
 	m.check(err)
 	roles, err := c.RoleList(m.ctx)
 	m.check(err)
-	add(status.Enabled, status.AuthRevision)
+	dump.Add(status.Enabled, status.AuthRevision)
 	for _, name := range users.Users {
 		user, err := c.UserGet(m.ctx, name)
 		m.check(err)
-		add(name, user.Roles)
+		dump.Add(name, user.Roles)
 	}
 	for _, name := range roles.Roles {
 		role, err := c.RoleGet(m.ctx, name)
 		m.check(err)
-		if add(name); name != "root" { // whose rights etcd 3.5 does not show
-			add(role.Perm)
+		if dump.Add(name); name != "root" { // whose rights etcd 3.5 does not show
+			dump.Add(role.Perm)
 		}
 	}
-	return lines
+	return dump.Lines
 }
 
 func (m *move) same(want, got []string) {
