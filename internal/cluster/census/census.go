@@ -7,7 +7,6 @@ package census
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -110,9 +109,8 @@ func (c *Census) take(ctx context.Context) ([]Card, error) {
 	answers, err := c.Ask(ctx)
 	all := []Card{}
 	for _, answer := range answers {
-		var cards []Card
-		err = errors.Join(err, json.Unmarshal(answer, &cards))
-		all = append(all, cards...)
+		cards, malformed := Decode(answer)
+		all, err = append(all, cards...), errors.Join(err, malformed)
 	}
 	return all, err
 }
@@ -133,10 +131,10 @@ func (c *Census) Serve(ctx context.Context, _ []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(cards)
+	return Encode(cards), nil
 }
 
 // ServeBranch answers another member.
 func (c *Census) ServeBranch(context.Context, []byte) ([]byte, error) {
-	return json.Marshal(c.Branch())
+	return Encode(c.Branch()), nil
 }

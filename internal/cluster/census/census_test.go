@@ -2,7 +2,6 @@ package census
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -20,10 +19,7 @@ func readReplica(id uint64, zone string, fit bool) Card {
 func among(cards ...Card) *Census {
 	return New(Options{
 		Own: func() Card { return cards[0] }, Below: func() []Card { return nil },
-		Ask: func(context.Context) ([][]byte, error) {
-			all, err := json.Marshal(cards)
-			return [][]byte{all}, err
-		},
+		Ask: func(context.Context) ([][]byte, error) { return [][]byte{Encode(cards)}, nil },
 	})
 }
 

@@ -23,8 +23,8 @@ func (s *Server) Downstreams() int {
 	return len(s.below) + len(s.partial)
 }
 
-// changedCards returns the cards of this replica's branch, unless the upstream has them.
-func (s *session) changedCards() []census.Card {
+// changedCards encodes the cards of this replica's branch, unless the upstream has them.
+func (s *session) changedCards() []byte {
 	if s.Branch == nil {
 		return nil
 	}
@@ -33,5 +33,5 @@ func (s *session) changedCards() []census.Card {
 		return nil
 	}
 	s.sentCards = cards
-	return cards
+	return census.Encode(cards)
 }

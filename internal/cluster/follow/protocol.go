@@ -22,7 +22,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
@@ -153,8 +152,8 @@ type Position struct {
 type ack struct {
 	// Resume, if not zero, is the index of the file that was swapped in.
 	Resume uint64
-	// Cards are those of the sender and the replicas below it, if any has changed.
-	Cards []census.Card `json:",omitempty"`
+	// Branch has the cards of the sender and the replicas below it, from [census.Encode], if any has changed.
+	Branch []byte `json:",omitempty"`
 }
 
 // After its answer an upstream sends frames that start with one of these bytes.

@@ -170,7 +170,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 		turnAwayOutdated(conn)
 		return
 	}
-	req.Unpacks = req.Unpacks && !conn.Encrypted()
+	req.Unpacks = req.Unpacks && conn.MayCompress()
 	d, reply := s.consider(conn.Remote.Member, req)
 	if d != nil {
 		defer s.drop(d)
@@ -304,10 +304,14 @@ func (s *Server) hearAcks(conn *peer.Conn, d *downstream, resume chan<- uint64) 
 
 // hearAck reports whether the downstream may stay.
 func (s *Server) hearAck(d *downstream, a ack, resume chan<- uint64) bool {
+	cards, err := census.Decode(a.Branch)
+	if err != nil {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if a.Cards != nil {
-		d.cards = a.Cards
+	if cards != nil {
+		d.cards = cards
 	}
 	switch sent := s.Donor.LastSent(); {
 	case d.partial && a.Resume != 0:

@@ -166,13 +166,6 @@ func (c *Conn) Close() (err error) {
 	return err
 }
 
-// Encrypted reports whether the connection is under TLS. Entries must not be
-// compressed on it: their length would let one client guess at another's token.
-func (c *Conn) Encrypted() bool {
-	_, secure := c.Conn.(*tls.Conn)
-	return secure
-}
-
 func underlying(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		return secure.NetConn()

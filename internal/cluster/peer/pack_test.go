@@ -6,11 +6,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/swapline/swapline/internal/compress"
 )
 
 func TestOnlyWhatIsWorthItIsPacked(t *testing.T) {
 	// The coders' channels must be made outside the bubble.
-	Unpack(nil, compressor().EncodeAll(make([]byte, 1), nil))
+	Unpack(nil, compress.AppendZstd(nil, make([]byte, 1)))
 	synctest.Test(t, func(t *testing.T) {
 		var p Packer
 		expect := func(name string, body []byte, want bool) {
@@ -24,8 +26,8 @@ func TestOnlyWhatIsWorthItIsPacked(t *testing.T) {
 		expect("too little", make([]byte, LeastPacked-1), false)
 		expect("noise", noise, false)
 		time.Sleep(time.Second)
-		expect("too much", make([]byte, mostPacked+1), false)
-		expect("the most", make([]byte, mostPacked), true)
+		expect("too much", make([]byte, compress.MostZstd+1), false)
+		expect("the most", make([]byte, compress.MostZstd), true)
 		expect("over the rate", make([]byte, LeastPacked), false)
 	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // unpacks reports whether the peer may be sent packed entries. The inlet may be nil.
-func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks && !in.conn.Encrypted() }
+func (in *inlet) unpacks() bool { return in != nil && in.hello.Unpacks && in.conn.MayCompress() }
 
 // worthPacking reports whether that is also worth holding raft's lock for.
 func (in *inlet) worthPacking() bool {

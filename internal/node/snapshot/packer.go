@@ -3,9 +3,8 @@ package snapshot
 import (
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compress"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -22,8 +21,8 @@ func pack(f frame, scratch *[]byte) (frame, error) {
 	if f.kind != packedFrame {
 		return f, nil
 	}
-	if *scratch = s2.Encode((*scratch)[:cap(*scratch)], f.body); len(*scratch) < len(f.body) {
-		f.body = *scratch
+	if block := compress.S2(compress.Reusing(scratch), nil, f.body); len(block) < len(f.body) {
+		f.body = block
 	} else {
 		f.kind = rawFrame
 	}
@@ -32,9 +31,9 @@ func pack(f frame, scratch *[]byte) (frame, error) {
 
 // unpack returns a packed piece of the file as a raw frame.
 func unpack(f frame, scratch *[]byte) (frame, error) {
-	if size, err := s2.DecodedLen(f.body); f.kind == packedFrame && err == nil && size > 0 && size <= backend.MaxPiece {
-		if *scratch, err = s2.Decode((*scratch)[:cap(*scratch)], f.body); err == nil {
-			return frame{kind: rawFrame, offset: f.offset, body: *scratch}, nil
+	if f.kind == packedFrame {
+		if piece, err := compress.FromS2(compress.Reusing(scratch), f.body, backend.MaxPiece); err == nil && len(piece) > 0 {
+			return frame{kind: rawFrame, offset: f.offset, body: piece}, nil
 		}
 	}
 	return f, fmt.Errorf("%w: a frame of kind %d is not a piece of the file", ErrCorrupt, f.kind)

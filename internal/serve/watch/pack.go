@@ -1,9 +1,8 @@
 package watch
 
 import (
-	"github.com/klauspost/compress/s2"
-
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compress"
 )
 
 // packedMark begins a frame that holds an excerpt compressed with S2. No protobuf message begins so.
@@ -18,8 +17,8 @@ type PackingLine interface {
 
 // pack takes over an excerpt, and returns its frame.
 func pack(excerpt []byte) []byte {
-	frame := append(peer.Borrow(1+s2.MaxEncodedLen(len(excerpt))), packedMark)
-	if frame = frame[:1+len(s2.Encode(frame[1:cap(frame)], excerpt))]; len(frame) >= len(excerpt) {
+	frame := compress.S2(peer.Borrow, []byte{packedMark}, excerpt)
+	if len(frame) >= len(excerpt) {
 		frame, excerpt = excerpt, frame
 	}
 	peer.Return(excerpt)
@@ -32,9 +31,9 @@ func unpack(frame []byte) ([]byte, error) {
 		return frame, nil
 	}
 	defer peer.Return(frame)
-	size, err := s2.DecodedLen(frame[1:])
-	if err != nil || size > largeExcerpt {
+	excerpt, err := compress.FromS2(peer.Borrow, frame[1:], largeExcerpt)
+	if err != nil {
 		return nil, errBadExcerpt
 	}
-	return s2.Decode(peer.Borrow(size)[:size], frame[1:])
+	return excerpt, nil
 }

@@ -89,7 +89,7 @@ type lenderLine struct {
 
 var _ watch.PackingLine = lenderLine{}
 
-func (l lenderLine) Packs(size int) bool { return !l.Encrypted() && l.packing.Allows(size) }
+func (l lenderLine) Packs(size int) bool { return l.MayCompress() && l.packing.Allows(size) }
 
 func (l lenderLine) WriteFrames(frames ...[]byte) error {
 	return writeWithin(l.Conn, lineStuck, frames)

@@ -1,10 +1,6 @@
 package raftlog
 
-import (
-	"slices"
-
-	"github.com/klauspost/compress/s2"
-)
+import "github.com/swapline/swapline/internal/compress"
 
 // Frames are large when the load is heavy or the disk is slow, which is when bytes count. So only those are
 // compressed, with S2: it halves configuration text at 700 MB/s. See journal/sharing-the-disk.md.
@@ -34,7 +30,8 @@ func (p *packer) pack(entries []byte) []byte {
 		p.resting--
 		return nil
 	}
-	packed := s2.Encode(slices.Grow(p.buf[:0], s2.MaxEncodedLen(len(entries))), entries)
+	buf := p.buf
+	packed := compress.S2(compress.Reusing(&buf), nil, entries)
 	if cap(packed) <= writeBytes {
 		p.buf = packed
 	}
@@ -55,9 +52,10 @@ func (f *frame) unpack() decoder {
 	if f.flags&flagPacked == 0 {
 		return decoder{rest: f.entries}
 	}
-	if size, err := s2.DecodedLen(f.entries); err != nil || int64(size) != int64(len(f.entries))+f.saved {
+	size := len(f.entries) + int(f.saved)
+	entries, err := compress.FromS2(func(size int) []byte { return make([]byte, size) }, f.entries, size)
+	if err != nil || len(entries) != size {
 		return decoder{failed: true}
 	}
-	entries, err := s2.Decode(nil, f.entries)
-	return decoder{rest: entries, failed: err != nil}
+	return decoder{rest: entries}
 }

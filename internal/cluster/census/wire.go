@@ -1,0 +1,46 @@
+package census
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/cluster/census/censuspb"
+)
+
+// Encode returns cards as a peer gets them.
+func Encode(cards []Card) []byte {
+	var message censuspb.Cards
+	for _, c := range cards {
+		message.Cards = append(message.Cards, &censuspb.Card{
+			Id: c.ID, Name: text(c.Name), Zone: text(c.Zone), PeerUrls: each(c.PeerURLs, text), ClientUrls: each(c.ClientURLs, text),
+			ReadReplica: c.ReadReplica, Prefixes: each(c.Prefixes, func(p string) []byte { return []byte(p) }), Fit: c.Fit, Watches: int64(c.Watches),
+		})
+	}
+	encoded, _ := proto.Marshal(&message) // only invalid text could fail
+	return encoded
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte) ([]Card, error) {
+	var message censuspb.Cards
+	if err := proto.Unmarshal(encoded, &message); err != nil {
+		return nil, err
+	}
+	return each(message.Cards, func(c *censuspb.Card) Card {
+		return Card{
+			ID: c.Id, Name: c.Name, Zone: c.Zone, PeerURLs: c.PeerUrls, ClientURLs: c.ClientUrls,
+			ReadReplica: c.ReadReplica, Prefixes: each(c.Prefixes, func(p []byte) string { return string(p) }), Fit: c.Fit, Watches: int(c.Watches),
+		}
+	}), nil
+}
+
+// text keeps one replica's odd setting from spoiling the message that has all cards.
+func text(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
+
+func each[From, To any](items []From, convert func(From) To) (converted []To) {
+	for _, item := range items {
+		converted = append(converted, convert(item))
+	}
+	return converted
+}
