@@ -43,16 +43,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// drainTimeout bounds the wait for calls in flight when the server stops.
-	drainTimeout = 5 * time.Second
-	// lastReportTimeout then bounds the report of the tokens that they showed.
-	lastReportTimeout = 500 * time.Millisecond
-	// streamGrace is how long streams that never end by themselves go on after a stop has begun.
-	streamGrace = 200 * time.Millisecond
-	// messageSlack is how much larger than a write any message from a client may be, as in etcd.
-	messageSlack = 512 << 10
-)
+// messageSlack is how much larger than a write any message from a client may be, as in etcd.
+const messageSlack = 512 << 10
 
 // errDoNotResend is for npm's etcd3, which sends a write again after Unavailable and six other codes.
 // Of the rest, only this one does not say that the request was refused.

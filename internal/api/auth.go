@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -15,9 +14,6 @@ import (
 	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state/auth"
 )
-
-// DefaultTokenTTL is how long a token may be idle.
-const DefaultTokenTTL = time.Hour
 
 type authService struct {
 	pb.UnimplementedAuthServer

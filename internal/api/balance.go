@@ -12,13 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// moveRest is how long a stream that has come back is left where it is.
-	moveRest = time.Hour
-	// movesOver spreads one round's moves, so that their clients do not come back at once.
-	movesOver = 900 * time.Millisecond
-)
-
 var errOverShare = status.Error(codes.Unavailable, "swapline: this replica has more than its share of watches; resume it")
 
 // balanceWatches moves watch streams off this replica while it has more than its share, until ctx ends.

@@ -25,10 +25,6 @@ const (
 	BeginDrain = "/" + drainServiceName + "/Begin"
 	// DrainPath has a [DrainState] in JSON. A drained replica takes no more gRPC connections.
 	DrainPath = "/drain"
-	// MaxDrainTime bounds the time over which clients are moved.
-	MaxDrainTime = time.Hour
-
-	drainPoll = 50 * time.Millisecond
 )
 
 // DrainState says how far a drain has got.

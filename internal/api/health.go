@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -44,9 +43,6 @@ type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
 	*server
 }
-
-// healthPoll is how often a watched health check is repeated.
-const healthPoll = time.Second
 
 func (h healthService) status(service string) *grpc_health_v1.HealthCheckResponse {
 	reply := &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}

@@ -37,15 +37,8 @@ const (
 	keepAliveBytes = 128
 	// renewalRounds failed read rounds outlast an election, which must not end every stream.
 	renewalRounds = 5
-	// renewalPause is the time between two tries of one keep-alive.
-	renewalPause = 100 * time.Millisecond
-	// leastPatience is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
-	// Only etcd's Go client is told sooner. It hides the error, and pauses for half a second before it moves.
-	leastPatience = time.Second
 	// A lease of up to shortTTL seconds has no time for its holder to try the same endpoint twice.
 	shortTTL = 5
-	// absentAfter puts the end of that pause in the middle of the time for which such a holder is sent away.
-	absentAfter = 325 * time.Millisecond
 	// The answer for a longer lease may wait answerLingers times [cores.Linger].
 	answerLingers = 25
 )

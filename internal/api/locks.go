@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -31,8 +30,6 @@ import (
 const (
 	// defaultLockTTL is that of the lease which a contender gets if it names none, as in etcd.
 	defaultLockTTL = 60
-	// contenderWriteTimeout bounds putting a contender's key, and taking it back.
-	contenderWriteTimeout = 5 * time.Second
 	// waiterBytes is charged for a waiting call's goroutine and watcher.
 	waiterBytes = 16 << 10
 	// requestCopies is how often a waiting call holds its request's bytes.

@@ -75,10 +75,6 @@ func mayWriteKeys(call *rpc.Stream) bool {
 	return false
 }
 
-// tokenWait is how long a write waits for a starting replica to learn its token's age. It is under most
-// clients' deadlines, so that they hear of a refusal, and are not left with an unknown outcome.
-const tokenWait = 4 * time.Second
-
 // awaitToken comes before the token is used, so that waiting revives none.
 func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
 	for began := time.Now(); s.tokens.Unsure(tokenOf(rpc.StreamOf(ctx))); {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,9 +24,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/quota"
 )
-
-// usageSample is how long one answer counts traffic for.
-const usageSample = time.Second
 
 func (s *server) mountUsage(pages *http.ServeMux, front *rpc.Server) {
 	pages.Handle("GET /status/usage", exceptOnPagesListeners(func(w http.ResponseWriter, r *http.Request) {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -25,7 +24,6 @@ import (
 )
 
 const (
-	readyPoll = 100 * time.Millisecond
 	// copiedEvents is the most bytes of shared events that a stream copies into a message of its own.
 	copiedEvents = 16 << 10
 	// eventsPart is the most that it hands to its connection at a time.

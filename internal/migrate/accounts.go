@@ -8,7 +8,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"google.golang.org/protobuf/proto"
@@ -18,9 +17,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
-
-// rightsLimit is how long reading every user and role may take. Each is a commit of etcd's.
-const rightsLimit = time.Minute
 
 func (m *Migration) stamp(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)

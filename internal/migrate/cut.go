@@ -14,12 +14,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// cutBits of a fence's ID number its cut. The rest are those of this cluster's ID.
-	cutBits = 20
-	// quietTime is for how long etcd must have had no other client.
-	quietTime = 2 * time.Second
-)
+// cutBits of a fence's ID number its cut. The rest are those of this cluster's ID.
+const cutBits = 20
 
 var errAccountsChanged = errors.New("etcd's users or roles have just changed: try again")
 

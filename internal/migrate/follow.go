@@ -20,9 +20,6 @@ const (
 	// entryBytes, as [etcd.SizeOf] counts, keeps an entry to some milliseconds of applying. entriesAtOnce share a commit.
 	entryBytes    = 512 << 10
 	entriesAtOnce = 8
-	// copyPause keeps a copy that cannot succeed from fetching one snapshot after another. It doubles up to longestCopyPause.
-	copyPause        = 250 * time.Millisecond
-	longestCopyPause = time.Minute
 
 	copyingKeys = "copying keys"
 )

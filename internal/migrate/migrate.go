@@ -28,17 +28,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// pollPause is the least time between two looks at what etcd has no watch for. A look
-	// may take lookLimit, and is followed by a rest of restFactor times its length, up to longestRest.
-	pollPause   = 200 * time.Millisecond
-	lookLimit   = 5 * time.Second
-	restFactor  = 4
-	longestRest = 2 * time.Second
-	// retryPause follows a step that has failed.
-	retryPause = 50 * time.Millisecond
-)
-
 // Options connects a Migration to its replica.
 type Options struct {
 	// Source has no endpoints if the settings name no etcd.

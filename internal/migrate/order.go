@@ -23,9 +23,6 @@ const (
 	Cut    Verb = "cut"
 )
 
-// LongestPause is the most that a cut may be given. Writes that wait for it are refused soon after.
-const LongestPause = 5 * time.Second
-
 // An Order is an operator's request.
 type Order struct {
 	Verb Verb

@@ -11,13 +11,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// A problem is logged again after logPause.
-	logPause = 30 * time.Second
-	// A watch that works again says so only with its next change. Without one, its problem is forgotten after problemMemory.
-	problemMemory = 2 * lookLimit
-)
-
 var phaseNames = map[state.Phase]string{
 	state.NoMigration: "starting", state.Copying: "copying", state.Following: "following",
 	state.Recopying: "copying", state.Cutting: "cutting", state.Migrated: "done",

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// collectionGap is the time between collections that pacing aims for.
-	collectionGap = 5 * time.Second
 	// pacedHeap is the most that the heap may grow to for the sake of that gap.
 	pacedHeap = 256 << 20
 	// pacedMemory is the runtime's soft limit meanwhile. The pacer hears of a

@@ -17,14 +17,8 @@ import (
 
 const (
 	hugePage = 2 << 20
-	// mergePeriod is the time between two looks at a busy replica's memory.
-	mergePeriod = 2 * time.Second
 	// A replica is busy if it uses this share of a core.
 	mergeShare = 0.5
-	// A merge that copies takes over mergeCopies, and holds up every page fault meanwhile. So a pause
-	// follows, of mergeRest times its length. One merge can take from half a millisecond to over ten.
-	mergeCopies = 50 * time.Microsecond
-	mergeRest   = 20
 )
 
 // useHugePages merges a busy replica's memory into huge pages until ctx ends, where the kernel

@@ -9,14 +9,8 @@ import (
 	"github.com/swapline/swapline/internal/pump"
 )
 
-const (
-	// logPatience is how long a line is waited for. That keeps the last lines before a crash, unless the reader has stalled.
-	logPatience = 20 * time.Millisecond
-	// logBacklog is the most bytes that wait for a stalled reader.
-	logBacklog = 1 << 20
-	// logFarewell is how long an exit waits for them.
-	logFarewell = time.Second
-)
+// logBacklog is the most bytes that wait for a stalled reader.
+const logBacklog = 1 << 20
 
 // A LogWriter keeps a log that nobody reads from stopping the replica. It drops
 // the lines that it has no room for.

@@ -15,20 +15,11 @@ import (
 const (
 	// leastProcessors leaves room for a scan, a flush and a collection beside the requests.
 	leastProcessors = 6
-	// fitPeriod is how long a sudden load waits for each doubling.
-	fitPeriod = 250 * time.Millisecond
-	// A replica that uses under idleCores looks only every idlePeriod, or when a crowd comes.
-	idleCores  = 0.05
-	idlePeriod = time.Second
 	// Processors double when they are over busyShare in use. They halve after
 	// calmPeriods in which that would have left them under calmShare.
 	busyShare   = 0.7
 	calmShare   = 0.6
 	calmPeriods = 10
-	// They also double when over queuedShare of the goroutines wait longWait for one.
-	// On a machine that is short of cores, a processor is taken without being in use.
-	longWait    = 2 * time.Millisecond
-	queuedShare = 0.25
 )
 
 // fitProcessors keeps GOMAXPROCS near what the replica uses, until ctx ends.

@@ -13,15 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// joinPoll is how often a start looks whether the replica has joined.
-	joinPoll = 100 * time.Millisecond
-	// leaderlessElections is for how many election timeouts a start waits for a leader.
-	leaderlessElections = 10
-	// systemd is asked for twice this much more time, this often, however long the file takes to be converted or to arrive.
-	extendEvery = 10 * time.Second
-)
-
 // tellSystemd ends the unit's start once the replica is healthy, so that a roll by
 // systemctl restart takes one voter down at a time. A start also ends if there is
 // no leader, since the voters that could elect one may be started only after this one.

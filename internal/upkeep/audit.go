@@ -19,16 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-const (
-	// comparePause is how soon a replica looks again for ballots that are missing.
-	comparePause = 250 * time.Millisecond
-	// While any member's state is in dispute, the pause between audits grows between these.
-	minRetrial = 5 * time.Second
-	maxRetrial = 10 * time.Minute
-	// verdictPatience is how long a read replica waits for the audit after a dispute, on top of twice the time that hashing took here.
-	verdictPatience = 2 * ballotPatience
-)
-
 // AuditOptions configures an Audit.
 type AuditOptions struct {
 	// Interval is how often the leader starts an audit. Zero means never.

@@ -11,10 +11,6 @@ import (
 	"time"
 )
 
-// ballotPatience is how long a voter that is up has to give the ballot that may bring
-// a verdict, on top of twice the time that hashing took here.
-const ballotPatience = 5 * time.Second
-
 // disputes opens and settles this replica's.
 type disputes struct {
 	replica  Replica

@@ -2,16 +2,8 @@ package upkeep
 
 import (
 	"context"
-	"time"
 
 	"github.com/swapline/swapline/internal/wait"
-)
-
-const (
-	// choreInterval is soon enough for every chore, and costs an idle replica nothing.
-	choreInterval = time.Second
-	// catchUpPause is short, since a replica is not ready until a round has found it up to date.
-	catchUpPause = 10 * time.Millisecond
 )
 
 // A Chore is background work that is tried about once a second.

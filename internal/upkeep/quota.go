@@ -27,10 +27,6 @@ const (
 	shedPercent = 70
 	roomSteps   = 32
 	shedShare   = 1.0 / 8
-	// Counting that excess reads the file. It may go on for leastCountTime, and
-	// then until the file has grown into one of countRoomParts of the room left.
-	leastCountTime = 200 * time.Millisecond
-	countRoomParts = 16
 
 	// clearPercent is where the alarm is lifted, after clearChecks calls of Tend in a row.
 	clearPercent = 90
@@ -39,8 +35,6 @@ const (
 	// keys are long. Writes wait for a flush that may take it past the quota by overrunPercent.
 	unflushedFactor = 2
 	overrunPercent  = 6
-	// shedLogInterval keeps a flood of writes from flooding the log.
-	shedLogInterval = 10 * time.Second
 )
 
 // lastResort is the share of the revisions that goes in each round, once the file
@@ -179,7 +173,7 @@ func (q *Quota) Run(ctx context.Context) {
 		}
 		if err := q.makeRoom(ctx); err != nil && ctx.Err() == nil {
 			q.replica.Logger.Warn("could not make room within the quota, and will try again", "error", err)
-			wait.Sleep(ctx, time.Second)
+			wait.Sleep(ctx, shedRetryPause)
 		}
 	}
 }

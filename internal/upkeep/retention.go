@@ -8,15 +8,9 @@ import (
 	"github.com/swapline/swapline/internal/metric"
 )
 
-const (
-	// retentionSteps is in how many steps the retained history is turned over,
-	// so at most a tenth more is kept than was asked for.
-	retentionSteps = 10
-	// revisionGrace is how long a revision stays after a count has passed it by.
-	// A thousand revisions can go by in less time than one paged list takes. etcd
-	// compacts by count this often, so its clients get no more.
-	revisionGrace = 5 * time.Minute
-)
+// retentionSteps is in how many steps the retained history is turned over,
+// so at most a tenth more is kept than was asked for.
+const retentionSteps = 10
 
 // shortGrace replaces revisionGrace if it is a duration. Only a test's build sets it, with the linker's -X.
 var shortGrace string

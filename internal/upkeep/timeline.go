@@ -16,9 +16,7 @@ const (
 	// Points are kept no closer together than their age over thinning. A year of them is about 10,000.
 	thinning = 500
 	// thinEvery is how many points are added between thinnings.
-	thinEvery = 256
-	// usualGap is the most time between two points of a replica that has been running.
-	usualGap   = 5 * time.Second
+	thinEvery  = 256
 	pointBytes = 16
 )
 

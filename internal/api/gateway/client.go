@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/net/http2/hpack"
@@ -19,12 +18,8 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 )
 
-const (
-	// replyCopies counts a reply encoded, decoded, as base64, and as JSON in a buffer that grows.
-	replyCopies = 6
-	// memoryWait is how long a reply waits for memory.
-	memoryWait = 3 * time.Second
-)
+// replyCopies counts a reply encoded, decoded, as base64, and as JSON in a buffer that grows.
+const replyCopies = 6
 
 // passed lists the only metadata of a caller that reaches the gRPC server.
 var passed = []string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, rpctypes.MetadataRequireLeaderKey}

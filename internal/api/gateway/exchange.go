@@ -30,9 +30,6 @@ const (
 	objectBytes = 192
 	// jsonGrowth allows for base64 and the names of fields, in the limit on a request.
 	jsonGrowth = 2
-	// piece is how much of a reply a client must take in stallTime, while memory is short.
-	piece     = 64 << 10
-	stallTime = time.Second
 )
 
 type exchangeKey struct{}

@@ -10,14 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-const (
-	startsPerCore = 4
-	// startTime is how long a call counts as starting. One that lasts longer is waiting, and not computing.
-	// At ten times this, writes that wait for the disk hold every start (journal/gateway.md).
-	startTime = 500 * time.Microsecond
-	// longestWait for a start is that of other calls in a burst.
-	longestWait = time.Second
-)
+const startsPerCore = 4
 
 // starts lets a few calls start at a time. A call in JSON costs many of gRPC's, and a
 // crowd of them would otherwise stand ahead of gRPC's clients in Go's run queue.

@@ -7,13 +7,11 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
-	balanceInterval = time.Second
 	// An even group is looked at once in calmRounds.
 	calmRounds = 5
 	// leastMean is the fewest streams for each replica that are worth evening out.

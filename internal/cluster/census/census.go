@@ -15,13 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// freshFor is how long one census answers for, however many ask.
-	freshFor = time.Second
-	// takeLimit outlasts a member's wait for a silent one.
-	takeLimit = 2 * time.Second
-)
-
 // ErrUnknown means that no census has succeeded since this replica started.
 var ErrUnknown = errors.New("swapline: this replica has yet to learn of the others")
 

@@ -2,12 +2,8 @@ package follow
 
 import "time"
 
-const (
-	// lateAfter is the lag at which the reads that wait for a feed start to run out of time.
-	lateAfter = 150 * time.Millisecond
-	// Two clocks run apart by at most one part in driftParts.
-	driftParts = 1000
-)
+// Two clocks run apart by at most one part in driftParts.
+const driftParts = 1000
 
 // lagMeter measures how long a feed's beats have queued. Counting entries would
 // miss that: seconds of them fit in the sockets, with the beats in between.

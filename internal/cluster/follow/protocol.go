@@ -32,23 +32,7 @@ import (
 
 const (
 	// maxDepth ends a cycle even if its members' IDs were somehow missed.
-	maxDepth = 32
-
-	// An upstream sends a beat this often. After upstreamQuiet without a byte its
-	// downstream looks for another, and after upstreamSilence leaves it anyway.
-	beatInterval    = 200 * time.Millisecond
-	upstreamQuiet   = 350 * time.Millisecond
-	upstreamSilence = 2 * upstreamQuiet
-	// A downstream answers this often while it reads, and is dropped after downstreamSilence.
-	ackInterval       = time.Second
-	downstreamSilence = 3 * time.Second
-	// fetchSilence outlasts the gap between two pieces of the slowest transfer.
-	fetchSilence = 15 * time.Second
-
-	handshakeTimeout = 500 * time.Millisecond
-	// leastStagger is the least that a search waits for one replica before it also
-	// asks the next. Whatever silenced one upstream may have silenced several.
-	leastStagger  = 25 * time.Millisecond
+	maxDepth      = 32
 	maxFrameBytes = 1 << 20
 )
 

@@ -9,17 +9,9 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 )
 
-const (
-	// A replica whose upstream is behind looks for another after this many
-	// beats for each hop up to a voter. If the upstream itself is too slow, it also looks at once.
-	staleBeats = 2
-	// One that is more than shallow hops from a voter looks for a higher place, and
-	// one under the leader for any other. The intervals grow between these, since
-	// in a full tree there is none to find.
-	shallow          = 2
-	minClimbInterval = 2 * time.Second
-	maxClimbInterval = time.Minute
-)
+// One that is more than shallow hops from a voter looks for a higher place, and
+// one under the leader for any other.
+const shallow = 2
 
 var (
 	errQuiet  = errors.New("the upstream fell silent, and another had room")

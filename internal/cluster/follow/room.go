@@ -15,14 +15,6 @@ const (
 	// A partial replica costs its upstream little beyond the requests that it passes up.
 	partialPerCore = 64
 	mostPartial    = 256
-
-	// strainRest keeps others from climbing back into the places that a slow replica has just lost.
-	strainRest = time.Minute
-
-	// Replicas that wait for a file are given appointments this far apart, so a
-	// crowd of a thousand asks a voter no more often than one of forty.
-	appointmentGap  = 10 * time.Millisecond
-	lastAppointment = 10 * time.Second
 )
 
 // role is what decides how many read replicas a replica may feed.

@@ -17,8 +17,6 @@ const (
 	// levelSample is how many replicas of one level of the tree a search asks
 	// before it goes down a level. It covers all the voters.
 	levelSample = 7
-	// askTrips are the round trips of TCP, TLS, the hello and a question.
-	askTrips = 4
 	// keptFailures is how many errors of a search go into the log.
 	keptFailures = 5
 )

@@ -14,9 +14,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/census"
 )
 
-// zonePatience is how long a replica waits for a busy donor in its own zone, before it takes a file from outside.
-const zonePatience = time.Minute
-
 // An Inlet is the replica through which the log enters a zone: a voter, or a read replica that is fed from outside.
 type Inlet struct {
 	Depth int

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -17,18 +16,6 @@ import (
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
-)
-
-const (
-	// An exchange of sides is answered at once, perhaps on a new connection.
-	exchangeTimeout = 500 * time.Millisecond
-	exchangeTrips   = 4
-	// patrolInterval is how often the addresses that only the settings name are examined.
-	patrolInterval = 5 * time.Second
-	// reminderInterval is how often the log names a standoff that lasts.
-	reminderInterval = 10 * time.Second
-	// resumePoll is how often a member in a standoff looks for an operator's word.
-	resumePoll = 100 * time.Millisecond
 )
 
 // ErrStandoff ends a replica's life. Opened again, it refuses clients until an operator has chosen.

@@ -27,23 +27,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// A step is a stall once it has taken both stallLimit, and stallFactor times the peers' pace.
-	stallLimit  = 2 * time.Second
-	stallFactor = 4
-	// recovery is how long a replica stays unfit after a stall, so that one whose
-	// every step stalls is not fit again at the start of each.
-	recovery = stallLimit + time.Second
-	// A replica that is following may be lagLimit behind, and two intervals more,
-	// which is how old the news of it can be.
-	lagLimit = 600 * time.Millisecond
-	// lateFor is how long a voter reports a delay after it last met it. It outlasts
-	// a renewal's time limit, and a client's pause before the next attempt.
-	lateFor = 3 * time.Second
-	// A member that has missed silentBeats reports is not heard.
-	silentBeats = 3
-)
-
 // Work is how far a replica's parts have got. The log's syncs are told by [Judge.Syncing].
 type Work struct {
 	Flusher            wait.Progress

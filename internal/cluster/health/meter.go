@@ -7,9 +7,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// paceMemory is the least time for which a slow step is remembered.
-const paceMemory = 5 * time.Second
-
 // A meter times one part's steps by looking at it now and then. Steps that fit
 // between two looks take no time, so a healthy replica's report does not change.
 type meter struct {
@@ -51,9 +48,6 @@ type mark struct {
 	at    time.Time
 	index uint64
 }
-
-// trailLength is more than any member that is following can seem to lag.
-const trailLength = 10 * time.Second
 
 func (t *trail) note(now time.Time, index uint64) {
 	for len(t.marks) > 0 && now.Sub(t.marks[0].at) > trailLength {

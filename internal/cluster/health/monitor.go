@@ -9,24 +9,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 )
 
-const (
-	// A member is partitioned once it has heard no byte of its cluster for quietBeats, and has not been quorate for aloneLimit.
-	// In an election the voters hear each other: while any is out of touch, all that hear it report at every heartbeat.
-	quietBeats = 6
-	aloneLimit = 350 * time.Millisecond
-	// So is a replica at which a renewal has had no answer by any way for unansweredLimit, beyond what a commit takes. By then
-	// a leader that is late has said so, and a holder with a TTL of 3 s has just the time to move.
-	unansweredLimit = 800 * time.Millisecond
-	// The cluster must have served for servedLimit of that, so that an election does not count.
-	servedLimit = 400 * time.Millisecond
-	// A relay's answer shows for relayNews that the replica is not partitioned, however few it hears.
-	relayNews = 600 * time.Millisecond
-	// leaderlessNews outlasts the pause between the searches of a read replica three hops down.
-	leaderlessNews = 1500 * time.Millisecond
-	// troubleStep is the time between two looks at a replica that is in trouble. A healthy one costs none.
-	troubleStep = 25 * time.Millisecond
-)
-
 // MonitorOptions connects a Monitor to its replica. None of the functions may wait.
 type MonitorOptions struct {
 	Judge  *Judge

@@ -9,9 +9,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 )
 
-// ReportLifetime is how long a peer's last report is believed: two are missed by then.
-const ReportLifetime = 2 * time.Second
-
 // record is what is known of one other member.
 type record struct {
 	Report

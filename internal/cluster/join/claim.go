@@ -19,12 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// claimPause lies between two rounds of asking silent read replicas, of which askedAtOnce are dialled at a time.
-	claimPause  = time.Second
-	askedAtOnce = 256
-)
-
 // Claim is a read replica's word that it has applied its Cluster's History, up to Revision.
 // The third release sends only Last, Revision and Replica, and only to disks of its own cluster.
 type Claim struct {

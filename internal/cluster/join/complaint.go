@@ -6,12 +6,7 @@ import (
 	"time"
 )
 
-const (
-	firstComplaint    = time.Second
-	complaintInterval = 5 * time.Second
-
-	acceptAdvice = "stop every member, run `swapline accept --data-dir DIR` on each, and start them again"
-)
+const acceptAdvice = "stop every member, run `swapline accept --data-dir DIR` on each, and start them again"
 
 // notYet says why a replica cannot go on now. It is worth trying again.
 type notYet struct {

@@ -8,22 +8,12 @@ import (
 	"context"
 	"encoding/json"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
 )
-
-// listeningPeriod is how long a surviving member may take to reach a replica that
-// has just started. Between machines, its dial may be waiting to resend a lost SYN.
-func listeningPeriod(peerURLs []string) time.Duration {
-	if slices.ContainsFunc(peerURLs, onNetwork) {
-		return 2 * time.Second
-	}
-	return 500 * time.Millisecond
-}
 
 func onNetwork(peerURL string) bool {
 	u, err := peer.ParseURL(peerURL)

@@ -16,13 +16,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// callsPerListening is how often an outpost calls while a founder listens.
-	callsPerListening = 4
-	// outpostRest is the pause while it has no cause to call, and meetingPause that after a meeting that failed.
-	outpostRest  = 100 * time.Millisecond
-	meetingPause = 5 * time.Second
-)
+// callsPerListening is how often an outpost calls while a founder listens.
+const callsPerListening = 4
 
 // Outpost is a read replica, as a survivor of its cluster.
 type Outpost struct {

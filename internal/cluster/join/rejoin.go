@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -15,12 +14,6 @@ import (
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
-)
-
-// An admission takes a read round, a call back to the applicant and a change of members.
-const (
-	admissionTimeout = 2 * time.Second
-	admissionTrips   = 12
 )
 
 // Application is a new disk's request for the place of the member with its peer URL.

@@ -20,11 +20,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	surveyPause = 50 * time.Millisecond
-	// farewellSurveys is how long a stranded replica still answers, so that the others learn of it too.
-	farewellSurveys = 3
-)
+// farewellSurveys is how long a stranded replica still answers, so that the others learn of it too.
+const farewellSurveys = 3
 
 // A starter gathers a disk's situation, and does what [decide] says.
 type starter struct {

@@ -12,8 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/node/store"
 )
 
-const standingTimeout = 500 * time.Millisecond
-
 // A surveyor asks other replicas about themselves, on behalf of one disk. It keeps no state.
 type surveyor struct {
 	Settings

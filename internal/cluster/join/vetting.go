@@ -15,15 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// vettingGrace is how long a starting replica that a majority has passed
-	// waits for the others, in case one of them knows better.
-	vettingGrace = 300 * time.Millisecond
-	vettingPoll  = 10 * time.Millisecond
-	// inquiryInterval is how often one that lacks a majority looks for the reason.
-	inquiryInterval = 500 * time.Millisecond
-)
-
 // quorum returns how many others a member needs for a majority, and the other voters.
 func (r Roster) quorum(self uint64) (needed int, others []state.Member) {
 	voters := r.voters()

@@ -20,8 +20,6 @@ const (
 	// maxSpareWorkers is how many goroutines wait for the next call. A fresh one
 	// would first have to grow its stack.
 	maxSpareWorkers = 16
-	// drainLimit is how long calls in progress may take to finish when Serve stops.
-	drainLimit = 500 * time.Millisecond
 )
 
 type callHandler = func(ctx context.Context, from Identity, body []byte) ([]byte, error)

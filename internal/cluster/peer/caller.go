@@ -28,20 +28,6 @@ var (
 	errIdle    = errors.New("the connection was idle")
 )
 
-const (
-	// redialPause is how long calls fail at once after a failed dial.
-	redialPause = 50 * time.Millisecond
-	// downPatience is how long calls wait for a dial to a peer that was down.
-	downPatience = 100 * time.Millisecond
-	// probeGap and silentProbes find a silent peer in about a second. Probes are
-	// counted, not timed, so that a pause of this process blames nobody.
-	probeGap     = 250 * time.Millisecond
-	silentProbes = 4
-	// idleProbeGap and idleProbes keep an unused connection for a minute.
-	idleProbeGap = 5 * time.Second
-	idleProbes   = 12
-)
-
 // Call sends a request and waits for its reply. It never resends.
 //
 // A handler's error comes back as a gRPC status. Any other error wraps

@@ -12,16 +12,9 @@ import (
 )
 
 const (
-	// stuckLimit breaks a connection whose bytes go unacknowledged. Without it,
-	// TCP's doubling retransmission timer would outlast a partition by as long
-	// again as the partition lasted.
-	stuckLimit = 3 * time.Second
 	// directLimit is the most that a sender writes itself. Copying more into the
 	// kernel costs it more than waking the writer does.
 	directLimit = 64 << 10
-	// burstGap tells a burst from a lone frame. A frame that follows a write this
-	// closely has others behind it, and one write for all of them costs less.
-	burstGap = 5 * time.Microsecond
 	// keptBuffer is the largest buffer that is kept for the next write.
 	keptBuffer = 512 << 10
 )

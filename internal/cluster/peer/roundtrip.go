@@ -8,16 +8,10 @@ import (
 )
 
 const (
-	// A peer's round trip is the quickest of its last keptSpans spans that had a
-	// sample. A queue or a pause lengthens some samples, and only distance lengthens all.
-	sampleSpan = 2 * time.Second
-	keptSpans  = 12
 	// A peer's latest sample counts for up to lateSpans.
 	lateSpans = 3
 	// maxMeasured bounds the table, since a read replica meets many others.
 	maxMeasured = 1024
-	// usualElectionTimeout is the one that the fixed limits suit.
-	usualElectionTimeout = time.Second
 )
 
 // RoundTrip returns the quickest recent round trip to a peer, or zero if none

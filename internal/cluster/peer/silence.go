@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// looks is how many times a peer is looked at within Patience.Short.
-	looks = 4
-	// haltingMemory is how long a peer counts as halting.
-	haltingMemory = time.Minute
-)
+// looks is how many times a peer is looked at within Patience.Short.
+const looks = 4
 
 // Patience is how long a peer that is being pinged may send nothing.
 type Patience struct {

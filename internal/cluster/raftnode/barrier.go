@@ -37,10 +37,6 @@ import (
 )
 
 const (
-	// liftPause is the time between two attempts to reach the leader.
-	liftPause = 20 * time.Millisecond
-	// liftTimeout bounds one attempt.
-	liftTimeout = time.Second
 	// searchBytes is how much of the log a search reads at once.
 	searchBytes = 1 << 20
 	// markedSince is the cluster version from which a long command needs a marker.

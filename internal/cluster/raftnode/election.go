@@ -11,18 +11,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// When the leader is known to be gone, voters stand one after another,
-	// campaignStagger apart, so that they do not split the vote.
-	campaignDelay   = 10 * time.Millisecond
-	campaignStagger = 50 * time.Millisecond
-	campaignRounds  = 3
-	// splitDelay lets a vote that has two candidates finish, if it can.
-	splitDelay = 2 * campaignStagger
-	// A voter reports a slow sync within so many heartbeats of its start.
-	syncNewsBeats = 3
-)
-
 // elections decides when this node stands, and in which term. It is used inside drive.
 type elections struct {
 	node *Node

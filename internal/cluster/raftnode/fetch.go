@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -15,13 +14,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// A failed fetch is tried again after a pause that grows between these.
-	minFetchPause = 50 * time.Millisecond
-	maxFetchPause = 2 * time.Second
-	// helperPauses is how many redials a fetch waits before it settles for the leader.
-	helperPauses = 6
-)
+// helperPauses is how many redials a fetch waits before it settles for the leader.
+const helperPauses = 6
 
 // A fetcher finds a donor and stages its file, outside drive.
 type fetcher struct{ node *Node }

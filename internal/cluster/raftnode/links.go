@@ -30,20 +30,8 @@ const (
 	framePacked
 )
 
-const (
-	// greetingLimit covers a greeting and its verdict, once the connection is open.
-	greetingLimit = time.Second
-	// unreachableReminder is how often the log says why a peer cannot be reached.
-	unreachableReminder = time.Minute
-	// redialPause is the least time from one dial to the next. An empty disk
-	// listens for only a few of these before it founds a cluster.
-	redialPause = 50 * time.Millisecond
-	// silenceLimit is three missed reports. TCP alone would take minutes to
-	// give up on a black hole, and seconds to notice that it has healed.
-	silenceLimit = 3 * reportAtLeastEvery
-	// outboxBytes leaves room for raft's window, and an oversized entry on top.
-	outboxBytes = 4 * maxInflightBytes
-)
+// outboxBytes leaves room for raft's window, and an oversized entry on top.
+const outboxBytes = 4 * maxInflightBytes
 
 // links is the set of outgoing links. It keeps the network's directory in step with it.
 type links struct {

@@ -13,9 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
-// twinPatience is how long a process has to show that it lives, once another greets under its ID.
-const twinPatience = 300 * time.Millisecond
-
 // inlet is the listening end of a link.
 type inlet struct {
 	conn  *peer.Conn

@@ -27,15 +27,9 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// changeTimeout bounds a membership change that the leader makes of its own accord.
-	changeTimeout = 5 * time.Second
-	// markerPoll is how often the leader looks at who has saved a marker.
-	markerPoll = 2 * time.Millisecond
-	// maxMembers keeps what members remember of each other within the log's note.
-	// Read replicas are not members, and are the way to have more.
-	maxMembers = 32
-)
+// maxMembers keeps what members remember of each other within the log's note.
+// Read replicas are not members, and are the way to have more.
+const maxMembers = 32
 
 // changes decides membership changes on the leader.
 type changes struct {

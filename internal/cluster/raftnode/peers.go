@@ -12,11 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// holdSlack covers the time from a peer's last report until it falls silent, and from its return until the next.
-	holdSlack = 5 * reportAtLeastEvery
-)
-
 // roster is the membership as of one index.
 type roster struct {
 	members []state.Member

@@ -24,15 +24,6 @@ import (
 	"github.com/swapline/swapline/internal/epoch"
 )
 
-const (
-	// A poll first asks as few voters as would do. If it takes twice as long as
-	// usual, it asks them all, again and again at pauses within these bounds.
-	minPollPause = 2 * time.Millisecond
-	maxPollPause = 30 * time.Millisecond
-	// lonelyAfter is how long a follower that has the leader's answer waits for the other voters'.
-	lonelyAfter = 80 * time.Millisecond
-)
-
 // ErrAskLeader means that the leader should poll on this follower's behalf: the
 // follower reaches no majority, or its link from the leader is full of entries.
 var ErrAskLeader = errors.New("this follower cannot poll now")

@@ -6,13 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 )
 
-const (
-	// A leader gives way once it has been outranked for so many heartbeats on end. A voter that
-	// has just handed over says in far less that it is stopping, and one that has just returned has settled.
-	outrankedBeats = 20
-	// A hand-over that fails holds up writes for an election timeout, so the next waits for this many.
-	handOverRest = 20
-)
+// A hand-over that fails holds up writes for an election timeout, so the next waits for this many.
+const handOverRest = 20
 
 // preference passes the lead to a voter with a higher priority, or to any while this one is leaving.
 type preference struct {

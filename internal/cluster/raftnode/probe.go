@@ -11,12 +11,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	probeInterval = 2 * time.Second
-	// proofPause is how often a peer that must show that it lives is asked.
-	proofPause = 20 * time.Millisecond
-)
-
 // prober measures the round trip to each peer. A probe is a poll's question
 // with the time for its number, so that every release answers it.
 type prober struct {

@@ -32,9 +32,6 @@ const (
 	refillBytes = 256 << 10
 	// refillWindow appends may be unacknowledged: 200 MB/s at a round trip of 20 ms.
 	refillWindow = 16
-	// refillNudge is how long a refill waits before it sends an empty append, which
-	// keeps its connection open and is rejected if earlier ones were dropped.
-	refillNudge = 250 * time.Millisecond
 )
 
 // refill sends old entries to one follower, during one term.

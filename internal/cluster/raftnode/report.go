@@ -10,12 +10,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 )
 
-const (
-	// A report goes out when something in it has changed, within these bounds.
-	reportAtMostEvery  = 50 * time.Millisecond
-	reportAtLeastEvery = time.Second
-)
-
 // report is what each member tells all the others, outside raft.
 type report struct {
 	// Counter is the log's, which only grows and is synced before it is told.

@@ -16,16 +16,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// leastSilence is how long past a heartbeat's time a leader is always waited for.
-	leastSilence = 200 * time.Millisecond
-	// A leader is also given latenessFactor times the worst lateness of the last latenessMemory.
-	latenessFactor = 3
-	latenessMemory = time.Minute
-	// silenceStep is how often a silent link is looked at.
-	silenceStep = 20 * time.Millisecond
-)
-
 // silence decides when a leader has been quiet for too long. It is used inside drive.
 type silence struct {
 	node *Node

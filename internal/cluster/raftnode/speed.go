@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// speedMemory is about how much of the applier's recent work its speed is measured over.
-const speedMemory = 100 * time.Millisecond
-
 // applierSpeed measures how long an entry keeps the applier, whatever holds that up.
 type applierSpeed struct {
 	entryTime atomic.Int64

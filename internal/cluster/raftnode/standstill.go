@@ -15,13 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// standstillPoll is how often a voter that waits looks for a reason to stop.
-	standstillPoll = 200 * time.Millisecond
-	// standstillReminder is how often its log says why it waits.
-	standstillReminder = 10 * time.Second
-)
-
 // standstill notices a majority that runs but may elect nobody, since too few of its
 // disks are proven. It says why, and ends the wait on an operator's word, after
 // UnprovenWait, or when nobody is left to wait for.

@@ -23,12 +23,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// offerLifetime is how long the leader waits before it probes again. The
-	// follower reports nothing back, so no lost report can wedge it.
-	offerLifetime = 500 * time.Millisecond
-)
-
 // offer is the leader's note that it told a follower to fetch a file.
 type offer struct {
 	index uint64

@@ -19,9 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// consultInterval is how often a member greets its informants, if it has any.
-const consultInterval = time.Second
-
 // greeting opens a link.
 type greeting struct {
 	witness.Testimony

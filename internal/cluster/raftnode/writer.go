@@ -12,9 +12,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// markDelay is the longest that a batch stays unmarked while the disk keeps up.
-const markDelay = 250 * time.Millisecond
-
 // writer syncs the log, and holds back each message until the log that it
 // speaks for is durable. One sync covers all that arrived during the last.
 // Its methods, but for run, are called inside drive.

@@ -19,11 +19,6 @@ const (
 	// in each retention, since the archive is pruned a base at a time.
 	leastChangesBytes = 256 << 20
 	basesPerRetention = 4
-	// The directory is looked through every reviewInterval, and sooner after a failure.
-	reviewInterval = time.Minute
-	failurePause   = 5 * time.Second
-	// changesPatience is how long a finished base waits for each file of the changes before it.
-	changesPatience = 5 * closeInterval
 	// spareBytes are left free beside a base, for the changes.
 	spareBytes = 2 * fullBytes
 )

@@ -14,8 +14,6 @@ import (
 const (
 	// headName sorts first, so that a copy which goes by name and is cut short has it.
 	headName = "0-newest"
-	// currentFor is how long a head shows that the archive has not gone on without it.
-	currentFor = 2 * idleInterval
 
 	stepHead vfs.Step = "archive.head"
 )

@@ -18,20 +18,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// pointInterval is how closely a restore can meet a time.
-	pointInterval = 100 * time.Millisecond
-	// A file is closed after closeInterval, or at fullBytes. With no entries, one is written every idleInterval.
-	closeInterval = 2 * time.Second
-	fullBytes     = 32 << 20
-	idleInterval  = 30 * time.Second
-	// pieceBytes of the log are copied at a time.
-	pieceBytes = 1 << 20
-	// recallTries fruitless searches of the other replicas' logs, recallPause apart, make a gap.
-	recallTries = 4
-	recallPause = 250 * time.Millisecond
-	retryPause  = time.Second
-)
+// pieceBytes of the log are copied at a time.
+const pieceBytes = 1 << 20
 
 // These end an era.
 var (
@@ -62,7 +50,7 @@ func (r *recorder) run(ctx context.Context) {
 			return
 		}
 	}
-	complaints := rate.Sometimes{Interval: time.Minute}
+	complaints := rate.Sometimes{Interval: complaintInterval}
 	for {
 		err := r.record(ctx)
 		if r.dropDraft(); ctx.Err() != nil {

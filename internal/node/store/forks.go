@@ -2,16 +2,12 @@ package store
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/metric"
 )
-
-// forkReminder is how often the log names a fork that lasts.
-const forkReminder = 10 * time.Second
 
 // forks tells the operator that this replica has met another history.
 type forks struct {

@@ -17,17 +17,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// A donor whose connection has broken is dialled every redialPause for at least
-	// redialTime and redialTrips round trips, before another starts afresh. With the
-	// silence before it, that is long enough for its reports on its health to lapse too.
-	redialPause = 50 * time.Millisecond
-	redialTime  = 600 * time.Millisecond
-	redialTrips = 5
-	// fullDiskRetry is how often a log write that found no room is tried again.
-	fullDiskRetry = 100 * time.Millisecond
-)
-
 // Fetch is steps 1 and 2 of a swap: it has a peer send a file at minIndex or
 // later, and stages it. The caller must Swap the file in or discard it.
 // The error matches [epoch.ErrForked] if the file has not gone on from this disk's history.

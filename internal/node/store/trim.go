@@ -21,8 +21,6 @@ const (
 	leastHeld = 2 << 30
 	// A hold leaves free one part in spareShare of the room that the log could take.
 	spareShare = 4
-	// flushTimeout bounds the wait for a flush that trimming asked for.
-	flushTimeout = 10 * time.Second
 )
 
 // NoHold is the hold to pass to Trim when no peer is catching up.
@@ -53,7 +51,7 @@ type trimmer struct {
 // can. It does not block, and must not be called concurrently.
 func (s *Store) Trim(applied, hold uint64) {
 	t := &s.trimmer
-	if time.Since(t.measured) >= time.Second {
+	if time.Since(t.measured) >= measureInterval {
 		s.measureLog(hold)
 	} else if t.Every == 0 {
 		return

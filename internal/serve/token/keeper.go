@@ -29,16 +29,6 @@ const (
 	// Clients cannot use their tokens then, and should not lose them for it.
 	leadPeriods = 5
 
-	longestPause = 5 * time.Second
-	// startPause is the pause until the first report after a start.
-	startPause = 20 * time.Millisecond
-	// retryPause follows a report of uses that failed, so that the next falls within an [auth.Hearing].
-	retryPause = 250 * time.Millisecond
-	// wakePause is the least time between reports that are made before they are due.
-	wakePause = 50 * time.Millisecond
-	// openWait is how long a login waits for a new session, if another will do.
-	openWait = 300 * time.Millisecond
-
 	// tokensInCommand keeps the applier for a few milliseconds.
 	tokensInCommand = 1024
 	// freshLogins in one period get a session each, and the user's further logins

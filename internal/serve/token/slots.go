@@ -11,12 +11,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// One slot in sureShare hashes whatever that costs reads.
-	sureShare = 4
-	// The others open rampStep apart, so that reads can tell of their wait before all have.
-	rampStep = 10 * time.Millisecond
-)
+// One slot in sureShare hashes whatever that costs reads.
+const sureShare = 4
 
 // slots are the processors that may hash. A hash cannot give way once it has begun, so most slots close while reads wait.
 type slots struct {

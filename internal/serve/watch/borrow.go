@@ -16,14 +16,8 @@ import (
 //
 // Excerpts go on the shelf, and are fetched only as fast as watchers use them.
 
-const (
-	// excerptsAhead may be waiting for their first use before the lender has to.
-	excerptsAhead = 8
-	// headTurn is the longest that excerpts for parked watchers keep current ones waiting.
-	headTurn = 50 * time.Millisecond
-	// requestTurn is how long a request waits for its watchers: for one excerpt, or in all if others have none.
-	requestTurn = 250 * time.Millisecond
-)
+// excerptsAhead may be waiting for their first use before the lender has to.
+const excerptsAhead = 8
 
 // A loan is one round of borrowing.
 type loan struct {

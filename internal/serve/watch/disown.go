@@ -3,14 +3,7 @@ package watch
 // When a cluster goes on with another history, a client that resumes a watch there would skip the events at the
 // revisions that it has had. Such watchers end as compacted, which makes every client read afresh.
 
-import (
-	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-)
-
-// disownGrace is how long a client has to take the news that its watches are over.
-const disownGrace = time.Second
+import "go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 func (w *watcher) disown() {
 	response := newResponse(w.id, w.stream.hub.head())

@@ -42,19 +42,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// DefaultProgressInterval is etcd's.
-const DefaultProgressInterval = 10 * time.Minute
-
-const (
-	// taskTurn is how long clients' requests may keep events waiting.
-	taskTurn = 5 * time.Millisecond
-	// While requests are waiting, history gets one pass in so many turns. A crowd that is still arriving would have it read again and again.
-	turnsPerPass = 8
-	// Writing to a socket costs about as much as twenty events. So on a busy replica, the next delivery
-	// waits pausePerStream for each stream that the last one wrote to, if that is within these bounds.
-	pausePerStream           = 100 * time.Microsecond
-	leastPause, longestPause = 2 * time.Millisecond, 20 * time.Millisecond
-)
+// While requests are waiting, history gets one pass in so many turns. A crowd that is still arriving would have it read again and again.
+const turnsPerPass = 8
 
 // Clients take this as they do ErrResume.
 var errUnreadable = status.Error(codes.Unavailable, "swapline: this replica cannot read its history")

@@ -21,8 +21,6 @@ const (
 	largeExcerpt = 2 * excerptBytes
 	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
 	largestExcerpt = 32 << 20
-	// reportTries of a millisecond each cover the moment between the applier's publishing a view and reporting it.
-	reportTries = 20
 )
 
 // A Want says which excerpt a hub needs.
@@ -105,7 +103,7 @@ func (h *Hub) Lend(line Line, encoded []byte) error {
 	}
 	for early, tries := true, 0; early && tries < reportTries; tries++ {
 		if r.Changed, early = h.changes.between(asked.Want.AuthRevision, r.At.AuthRevision); early {
-			time.Sleep(time.Millisecond)
+			time.Sleep(reportPause)
 		}
 	}
 	for _, c := range asked.Claims {

@@ -12,16 +12,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// A request that finds no event is held for outsideHold, and looks for one every outsideLook while there are writes.
-	outsideHold = 500 * time.Millisecond
-	outsideLook = 5 * time.Millisecond
-	// outsideStretches of history are read for one request, at most.
-	outsideStretches = 16
-	// graceTime is how long the view from before a compaction is kept, and mostGrace how many are.
-	graceTime = 3 * time.Second
-	mostGrace = 64
-)
+// outsideStretches of history are read for one request, at most.
+const outsideStretches = 16
 
 // An outsideWant asks for one excerpt, which ends at Through or before. If that is zero, it waits for an event.
 type outsideWant struct {

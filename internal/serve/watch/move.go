@@ -7,14 +7,6 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const (
-	// MoveGrace is how long a stream that is being moved has to send what it has queued.
-	// Its progress comes last, and without that a quiet watch resumes from too far back.
-	MoveGrace = 4 * time.Second
-	// refusalPause is how long a stream that cannot be served is kept.
-	refusalPause = 200 * time.Millisecond
-)
-
 // ErrResume has a client open a new stream, usually to another replica, and resume its watches there.
 var ErrResume = status.Error(codes.Unavailable, "swapline: this replica cannot keep the watch up to date; resume it")
 

@@ -7,20 +7,12 @@ package watch
 import (
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/wait"
-)
-
-const (
-	// outsidePause follows a request that has failed.
-	outsidePause = 50 * time.Millisecond
-	// headPatience is how long an excerpt waits for the head to reach its events.
-	headPatience = 500 * time.Millisecond
 )
 
 var errHugeOutside = status.Error(codes.ResourceExhausted,

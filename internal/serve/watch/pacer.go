@@ -5,14 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// A backlog waits for the streams that its last delivery fed, while one in fillingShare
-	// of them is filling, and at least leastFilling. It gives them pacerPatience.
-	fillingShare, leastFilling = 32, 4
-	pacerPatience              = 100 * time.Millisecond
-	pacerPoll                  = 2 * time.Millisecond
-)
-
 // A pacer keeps a backlog to the speed of a crowd's clients. The hub is faster than they are, and the watchers
 // of a full stream drop out of their cohort and need the same events again. A few slow clients hold nobody up.
 type pacer struct {

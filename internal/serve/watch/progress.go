@@ -5,9 +5,6 @@ package watch
 
 import "time"
 
-// longestProgress is when a pause ends with no answer.
-const longestProgress = 250 * time.Millisecond
-
 type pause struct {
 	at int64
 	// later counts the requests that have come meanwhile.

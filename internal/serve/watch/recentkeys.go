@@ -16,8 +16,6 @@ const (
 	// recentKeyBytes is a few seconds of a busy cluster's keys, each with changedKeyOverhead.
 	recentKeyBytes     = 16 << 20
 	changedKeyOverhead = 48
-	// recentKeysLife is how long they are kept while nobody asks.
-	recentKeysLife = 4 * outsideHold
 )
 
 // recentKeys knows which keys the latest revisions have changed. The history is so read once for all the

@@ -45,11 +45,6 @@ type verdict struct {
 	index      uint64 // of the state that decided, or a later one
 }
 
-// tokenTrust is how long a stream's token counts as live after a read round has found it so. A stream's
-// creates go one at a time, so with a round for each, thousands of watches would take a minute to resume.
-// The create that took the round also used the token, which gave it a whole TTL, of a second or more.
-const tokenTrust = 100 * time.Millisecond
-
 // judge decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
 func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) verdict {
 	c := s.out.sink.Credential()

@@ -8,17 +8,8 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-const (
-	// A lane takes on another sender each time that its oldest outbox has waited this much longer.
-	promptPatience = time.Millisecond
-	crowdPatience  = 100 * time.Millisecond
-	// On a replica with many requests, a crowd gets half of a processor for up to crowdSpread, in
-	// stints of spreadStint. At full speed it would fill the processors, and those of the clients too.
-	crowdSpread = 400 * time.Millisecond
-	spreadStint = 2 * time.Millisecond
-	// servedPerTurn is how many outboxes a sender serves before it lets other goroutines run.
-	servedPerTurn = 32
-)
+// servedPerTurn is how many outboxes a sender serves before it lets other goroutines run.
+const servedPerTurn = 32
 
 // senders write what outboxes hold to their connections, as far as that needs no waiting. A goroutine for
 // each would put thousands ahead of every read at a broadcast. Crowds have a lane to themselves, so they delay no other watcher.

@@ -7,13 +7,6 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 )
 
-const (
-	// A shelf keeps shelfBytes of excerpts, before [memory.Budget], and at most shelfExcerpts. Each is kept for shelfLife after its last use.
-	shelfBytes    = 32 << 20
-	shelfExcerpts = 128
-	shelfLife     = 2 * time.Second
-)
-
 // A shelf holds the excerpts that were borrowed lately. The hub reads them as it reads the file: when
 // a watcher has room. So a client's pace, and not the peer's, decides when an event is sent.
 type shelf struct {

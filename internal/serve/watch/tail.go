@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/bits"
 	"sync/atomic"
-	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cores"
@@ -20,8 +19,6 @@ const (
 	crowdBytes = 128 << 20
 	// tailReaders is how many streams read the file at a time.
 	tailReaders = 4
-	// roomPatience is how long a piece waits for the pool, before it tries to go without.
-	roomPatience = 100 * time.Millisecond
 )
 
 // A tail is the rest of a watcher's events in a revision for which there was no room. A delivery

@@ -8,30 +8,15 @@ import (
 )
 
 const (
-	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
-	lagCheckInterval = 250 * time.Millisecond
-	watchLag         = 100 * time.Millisecond
-	// dozeInterval is how often a replica without watchers wakes to look for a transfer.
-	dozeInterval = time.Second
 	// farBehind is more entries than a replica applies within watchLag, so it borrows without that wait.
 	farBehind = 10_000
-	// borrowPause is the most that borrowing adds to an event's delay, beyond the round trip.
-	borrowPause = 10 * time.Millisecond
 	// askUpstreamEvery sends one in so many fruitless requests to the upstream,
 	// in case every other peer has stopped just short of it.
 	askUpstreamEvery = 3
-	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
-	moveAfter = time.Second
-	lastMove  = 30 * time.Second
 	// They move over moveSteps checks, but leastMoved at a time. All at once, they
 	// would hold up the reads here, and where they go.
 	moveSteps  = 8
 	leastMoved = 128
-	// longestCheck is the most that one check counts towards a move or a cancellation. One
-	// that took longer probably spans a pause, in which no peer was really tried.
-	longestCheck = time.Second
-	// logPatience is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
-	logPatience = 3 * time.Second
 )
 
 // A Cluster is the replica and its peers, as far as watchers need them.

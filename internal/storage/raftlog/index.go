@@ -14,15 +14,9 @@ import (
 const (
 	// spanBytes trades memory against reading: 512 MB of log take under 1 MB of
 	// spans, and a lookup reads about this much more than it needs.
-	spanBytes = 32 << 10
-
-	// The committed entries of about the last tailTime stay in memory, within these bounds,
-	// and all later ones. So healthy followers never cause a read, whatever the load.
-	tailTime     = 200 * time.Millisecond
+	spanBytes    = 32 << 10
 	tailBytes    = 4 << 20
 	maxTailBytes = 32 << 20
-	// loadTime is how long the load is averaged over, so that a short burst keeps no more.
-	loadTime = 10 * tailTime
 
 	// entryMemory is what an entry takes in memory besides its data.
 	entryMemory = 128

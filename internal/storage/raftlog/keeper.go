@@ -19,17 +19,8 @@ const (
 	// small segment, and 512 MB of log take about 40 descriptors.
 	minSegmentBytes = 256 << 10
 	maxSegmentBytes = 16 << 20
-
-	// A freed file waits this long to be used again, but for the last, which waits for good. So as many wait as the load needs.
-	reuseWithin = 5 * time.Second
-
-	// freeRest spreads out removals, whose discards delay other syncs.
-	freeRest = 10 * time.Millisecond
 	// Surplus files are in no hurry. The next waits for surplusRest times as long as the last took, up to retryRest.
 	surplusRest = 30
-
-	// retryRest is the wait after a failure, such as a full disk.
-	retryRest = time.Second
 )
 
 // keeper owns the segment files. In the background it prepares the next one, saves

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
-	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -14,11 +13,8 @@ const (
 	// A small sync that changes no file metadata takes half the time, so a new file is filled
 	// with zeros first: fillBytes to a sync, with a rest after each, out of the way of batches.
 	fillBytes = 1 << 20
-	fillRest  = 25 * time.Millisecond
 	// From busyRate bytes a second, the filling could not keep up, and would take the disk from the batches.
 	busyRate = 20 << 20
-	// leastLife is the time that a segment should last.
-	leastLife = 200 * time.Millisecond
 
 	spareName = "next.tmp"
 )

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -20,7 +19,6 @@ const (
 
 	// Those are checked afterwards, checkBytes at a time: at 20 MB/s, which leaves a slow disk to the replica.
 	checkBytes = 1 << 20
-	checkRest  = 50 * time.Millisecond
 )
 
 // A summary is all that a start needs of a segment: its frames, with neighbours joined, and the

@@ -22,9 +22,6 @@ func SyncDir(step Step, dir string) error { return holderOf(dir).SyncDir(step, d
 // ReadDir lists a directory, in order of name.
 func ReadDir(dir string) ([]fs.DirEntry, error) { return holderOf(dir).ReadDir(dir) }
 
-// Stat describes what is at path, or the target of a link there.
-func Stat(path string) (fs.FileInfo, error) { return holderOf(path).Stat(path) }
-
 // Lstat describes what is at path. It does not follow a link.
 func Lstat(path string) (fs.FileInfo, error) { return holderOf(path).Lstat(path) }
 

@@ -1,0 +1,77 @@
+package api
+
+import "time"
+
+// For api.go.
+const (
+	// drainTimeout bounds the wait for calls in flight when the server stops.
+	drainTimeout = 5 * time.Second
+	// lastReportTimeout then bounds the report of the tokens that they showed.
+	lastReportTimeout = 500 * time.Millisecond
+	// streamGrace is how long streams that never end by themselves go on after a stop has begun.
+	streamGrace = 200 * time.Millisecond
+)
+
+// For auth.go.
+const (
+	// DefaultTokenTTL is how long a token may be idle.
+	DefaultTokenTTL = time.Hour
+)
+
+// For balance.go.
+const (
+	// moveRest is how long a stream that has come back is left where it is.
+	moveRest = time.Hour
+	// movesOver spreads one round's moves, so that their clients do not come back at once.
+	movesOver = 900 * time.Millisecond
+)
+
+// For drain.go.
+const (
+	// MaxDrainTime bounds the time over which clients are moved.
+	MaxDrainTime = time.Hour
+	// drainPoll is how often a drain looks at what is left to do.
+	drainPoll = 50 * time.Millisecond
+)
+
+// For health.go.
+const (
+	// healthPoll is how often a watched health check is repeated.
+	healthPoll = time.Second
+)
+
+// For keepalive.go.
+const (
+	// renewalPause is the time between two tries of one keep-alive.
+	renewalPause = 100 * time.Millisecond
+	// leastPatience is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
+	// Only etcd's Go client is told sooner. It hides the error, and pauses for half a second before it moves.
+	leastPatience = time.Second
+	// absentAfter puts the end of that pause in the middle of the time for which such a holder is sent away.
+	absentAfter = 325 * time.Millisecond
+)
+
+// For locks.go.
+const (
+	// contenderWriteTimeout bounds putting a contender's key, and taking it back.
+	contenderWriteTimeout = 5 * time.Second
+)
+
+// For metadata.go.
+const (
+	// tokenWait is how long a write waits for a starting replica to learn its token's age. It is under most
+	// clients' deadlines, so that they hear of a refusal, and are not left with an unknown outcome.
+	tokenWait = 4 * time.Second
+)
+
+// For usage.go.
+const (
+	// usageSample is how long one answer counts traffic for.
+	usageSample = time.Second
+)
+
+// For watch.go.
+const (
+	// readyPoll is how often a watch stream that waits for a starting replica looks again.
+	readyPoll = 100 * time.Millisecond
+)

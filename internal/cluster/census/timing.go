@@ -1,0 +1,17 @@
+package census
+
+import "time"
+
+// For balance.go.
+const (
+	// balanceInterval is the time between two rounds of balancing. A census is no newer than that.
+	balanceInterval = time.Second
+)
+
+// For census.go.
+const (
+	// freshFor is how long one census answers for, however many ask.
+	freshFor = time.Second
+	// takeLimit outlasts a member's wait for a silent one.
+	takeLimit = 2 * time.Second
+)

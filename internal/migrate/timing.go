@@ -1,0 +1,48 @@
+package migrate
+
+import "time"
+
+// For accounts.go.
+const (
+	// rightsLimit is how long reading every user and role may take. Each is a commit of etcd's.
+	rightsLimit = time.Minute
+)
+
+// For cut.go.
+const (
+	// quietTime is for how long etcd must have had no other client.
+	quietTime = 2 * time.Second
+)
+
+// For follow.go.
+const (
+	// copyPause keeps a copy that cannot succeed from fetching one snapshot after another. It doubles up to longestCopyPause.
+	copyPause        = 250 * time.Millisecond
+	longestCopyPause = time.Minute
+)
+
+// For migrate.go.
+const (
+	// pollPause is the least time between two looks at what etcd has no watch for. A look
+	// may take lookLimit, and is followed by a rest of restFactor times its length, up to longestRest.
+	pollPause   = 200 * time.Millisecond
+	lookLimit   = 5 * time.Second
+	restFactor  = 4
+	longestRest = 2 * time.Second
+	// retryPause follows a step that has failed.
+	retryPause = 50 * time.Millisecond
+)
+
+// For order.go.
+const (
+	// LongestPause is the most that a cut may be given. Writes that wait for it are refused soon after.
+	LongestPause = 5 * time.Second
+)
+
+// For progress.go.
+const (
+	// A problem is logged again after logPause.
+	logPause = 30 * time.Second
+	// A watch that works again says so only with its next change. Without one, its problem is forgotten after problemMemory.
+	problemMemory = 2 * lookLimit
+)

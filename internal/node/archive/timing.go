@@ -1,0 +1,35 @@
+package archive
+
+import "time"
+
+// For bases.go.
+const (
+	// The directory is looked through every reviewInterval, and sooner after a failure.
+	reviewInterval = time.Minute
+	failurePause   = 5 * time.Second
+	// changesPatience is how long a finished base waits for each file of the changes before it.
+	changesPatience = 5 * closeInterval
+)
+
+// For head.go.
+const (
+	// currentFor is how long a head shows that the archive has not gone on without it.
+	currentFor = 2 * idleInterval
+)
+
+// For recorder.go.
+const (
+	// pointInterval is how closely a restore can meet a time.
+	pointInterval = 100 * time.Millisecond
+	// A file is closed after closeInterval, or at fullBytes. With no entries, one is written every idleInterval.
+	closeInterval = 2 * time.Second
+	fullBytes     = 32 << 20
+	idleInterval  = 30 * time.Second
+	// recallTries fruitless searches of the other replicas' logs, recallPause apart, make a gap.
+	recallTries = 4
+	recallPause = 250 * time.Millisecond
+	// retryPause follows a failure to record.
+	retryPause = time.Second
+	// complaintInterval keeps one that lasts from filling the log.
+	complaintInterval = time.Minute
+)

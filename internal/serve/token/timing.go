@@ -1,0 +1,23 @@
+package token
+
+import "time"
+
+// For keeper.go.
+const (
+	// longestPause caps the pause between reports, which is otherwise half a period.
+	longestPause = 5 * time.Second
+	// startPause is the pause until the first report after a start.
+	startPause = 20 * time.Millisecond
+	// retryPause follows a report of uses that failed, so that the next falls within an [auth.Hearing].
+	retryPause = 250 * time.Millisecond
+	// wakePause is the least time between reports that are made before they are due.
+	wakePause = 50 * time.Millisecond
+	// openWait is how long a login waits for a new session, if another will do.
+	openWait = 300 * time.Millisecond
+)
+
+// For slots.go.
+const (
+	// Closed slots open rampStep apart, so that reads can tell of their wait before all have.
+	rampStep = 10 * time.Millisecond
+)

@@ -1,0 +1,137 @@
+package watch
+
+import "time"
+
+// For borrow.go.
+const (
+	// headTurn is the longest that excerpts for parked watchers keep current ones waiting.
+	headTurn = 50 * time.Millisecond
+	// requestTurn is how long a request waits for its watchers: for one excerpt, or in all if others have none.
+	requestTurn = 250 * time.Millisecond
+)
+
+// For disown.go.
+const (
+	// disownGrace is how long a client has to take the news that its watches are over.
+	disownGrace = time.Second
+)
+
+// For hub.go.
+const (
+	// DefaultProgressInterval is etcd's.
+	DefaultProgressInterval = 10 * time.Minute
+	// taskTurn is how long clients' requests may keep events waiting.
+	taskTurn = 5 * time.Millisecond
+	// Writing to a socket costs about as much as twenty events. So on a busy replica, the next delivery
+	// waits pausePerStream for each stream that the last one wrote to, if that is within these bounds.
+	pausePerStream           = 100 * time.Microsecond
+	leastPause, longestPause = 2 * time.Millisecond, 20 * time.Millisecond
+)
+
+// For lend.go.
+const (
+	// reportTries, reportPause apart, cover the moment between the applier's publishing a view and reporting it.
+	reportTries = 20
+	reportPause = time.Millisecond
+)
+
+// For lendoutside.go.
+const (
+	// A request that finds no event is held for outsideHold, and looks for one every outsideLook while there are writes.
+	outsideHold = 500 * time.Millisecond
+	outsideLook = 5 * time.Millisecond
+	// graceTime is how long the view from before a compaction is kept, and mostGrace how many are.
+	graceTime = 3 * time.Second
+	mostGrace = 64
+)
+
+// For move.go.
+const (
+	// MoveGrace is how long a stream that is being moved has to send what it has queued.
+	// Its progress comes last, and without that a quiet watch resumes from too far back.
+	MoveGrace = 4 * time.Second
+	// refusalPause is how long a stream that cannot be served is kept.
+	refusalPause = 200 * time.Millisecond
+)
+
+// For outside.go.
+const (
+	// outsidePause follows a request that has failed.
+	outsidePause = 50 * time.Millisecond
+	// headPatience is how long an excerpt waits for the head to reach its events.
+	headPatience = 500 * time.Millisecond
+)
+
+// For pacer.go.
+const (
+	// A backlog waits for the streams that its last delivery fed, while one in fillingShare
+	// of them is filling, and at least leastFilling. It gives them pacerPatience, and looks every pacerPoll.
+	fillingShare, leastFilling = 32, 4
+	pacerPatience              = 100 * time.Millisecond
+	pacerPoll                  = 2 * time.Millisecond
+)
+
+// For progress.go.
+const (
+	// longestProgress is when a pause ends with no answer.
+	longestProgress = 250 * time.Millisecond
+)
+
+// For recentkeys.go.
+const (
+	// recentKeysLife is how long the keys of recent writes are kept while nobody asks.
+	recentKeysLife = 4 * outsideHold
+)
+
+// For rights.go.
+const (
+	// tokenTrust is how long a stream's token counts as live after a read round has found it so. A stream's
+	// creates go one at a time, so with a round for each, thousands of watches would take a minute to resume.
+	// The create that took the round also used the token, which gave it a whole TTL, of a second or more.
+	tokenTrust = 100 * time.Millisecond
+)
+
+// For senders.go.
+const (
+	// A lane takes on another sender each time that its oldest outbox has waited this much longer.
+	promptPatience = time.Millisecond
+	crowdPatience  = 100 * time.Millisecond
+	// On a replica with many requests, a crowd gets half of a processor for up to crowdSpread, in
+	// stints of spreadStint. At full speed it would fill the processors, and those of the clients too.
+	crowdSpread = 400 * time.Millisecond
+	spreadStint = 2 * time.Millisecond
+)
+
+// For shelf.go.
+const (
+	// A shelf keeps shelfBytes of excerpts, before [memory.Budget], and at most shelfExcerpts. Each is kept for shelfLife after its last use.
+	shelfBytes    = 32 << 20
+	shelfExcerpts = 128
+	shelfLife     = 2 * time.Second
+)
+
+// For tail.go.
+const (
+	// roomPatience is how long a piece waits for the pool, before it tries to go without.
+	roomPatience = 100 * time.Millisecond
+)
+
+// For tend.go.
+const (
+	// A replica with watchers checks every lagCheckInterval that it is at most watchLag behind the leader.
+	lagCheckInterval = 250 * time.Millisecond
+	watchLag         = 100 * time.Millisecond
+	// dozeInterval is how often a replica without watchers wakes to look for a transfer.
+	dozeInterval = time.Second
+	// borrowPause is the most that borrowing adds to an event's delay, beyond the round trip.
+	borrowPause = 10 * time.Millisecond
+	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
+	moveAfter = time.Second
+	// That time doubles after each move, up to lastMove.
+	lastMove = 30 * time.Second
+	// longestCheck is the most that one check counts towards a move or a cancellation. One
+	// that took longer probably spans a pause, in which no peer was really tried.
+	longestCheck = time.Second
+	// logPatience is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
+	logPatience = 3 * time.Second
+)
