@@ -66,7 +66,7 @@ func (w observer) provenUser(call *rpc.Stream) string {
 }
 
 func holderOf(r backend.Reader, c auth.Credential) (name string) {
-	if rights, err := auth.RightsOf(r, c); err == nil {
+	if rights, err := auth.PermissionsOf(r, c); err == nil {
 		name, _ = rights.Holder()
 	}
 	return name

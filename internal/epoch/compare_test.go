@@ -85,14 +85,14 @@ func TestElder(t *testing.T) {
 }
 
 func TestLandmarksAreFewAndOfOneHistory(t *testing.T) {
-	h := Entry(20, 5, 0).Recall([]Landmark{{3, 1}, {4, 2}, {9, 3}, {10, 4}, {14, 4}, {15, 5}})
+	h := Entry(20, 5, 0).Recall([]TermBoundary{{3, 1}, {4, 2}, {9, 3}, {10, 4}, {14, 4}, {15, 5}})
 	if want := history(20, 20, 9, 3, 0, 10, 4, 0, 15, 5, 0); !reflect.DeepEqual(h, want) {
 		t.Errorf("got %v, want %v, which stops at the gap", h, want)
 	}
 	for i := range uint64(1000) {
 		h = h.Open(Epoch{First: 21 + i, Term: 6 + i})
 	}
-	if all := h.Leading().Landmarks(); len(all) != 256 || all[255].Index != 1020 {
+	if all := h.Leading().TermBoundaries(); len(all) != 256 || all[255].Index != 1020 {
 		t.Errorf("got %d landmarks up to %v, want the newest 256", len(all), all[len(all)-1])
 	}
 }

@@ -1,7 +1,7 @@
 package migrate
 
 // Only a snapshot has the hashes of passwords, and etcd does not say what a change of its users was about.
-// So each change is copied twice: at once as far as the API shows it, so that lost rights are soon lost here too, and then from a snapshot.
+// So each change is copied twice: at once as far as the API shows it, so that lost permissions are soon lost here too, and then from a snapshot.
 
 import (
 	"cmp"
@@ -24,13 +24,13 @@ func (m *Migration) stamp(ctx context.Context) (uint64, error) {
 	return m.etcd.Stamp(ctx)
 }
 
-func (m *Migration) copyRights(ctx context.Context) error {
+func (m *Migration) copyPermissions(ctx context.Context) error {
 	stamp, err := m.stamp(ctx)
 	if err != nil || stamp <= m.record.Load().Rights {
 		return err
 	}
 	m.seenStamp.Store(stamp)
-	ctx, cancel := context.WithTimeout(ctx, rightsLimit)
+	ctx, cancel := context.WithTimeout(ctx, permissionsLimit)
 	defer cancel()
 	theirs, err := m.etcd.Rights(ctx)
 	if err != nil {
@@ -39,7 +39,7 @@ func (m *Migration) copyRights(ctx context.Context) error {
 	return m.storeAccounts(ctx, theirs, false)
 }
 
-// copyPasswords does not wait for copyRights, which gets nowhere while users or roles keep changing.
+// copyPasswords does not wait for copyPermissions, which gets nowhere while users or roles keep changing.
 func (m *Migration) copyPasswords(ctx context.Context) error {
 	if r := m.record.Load(); r.Passwords >= max(r.Rights, m.seenStamp.Load()) {
 		return nil
@@ -65,7 +65,7 @@ func (m *Migration) storeAccounts(ctx context.Context, theirs auth.Accounts, who
 		return err
 	}
 	if theirs.Enabled && !own.Enabled {
-		if err := m.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's rights to anyone
+		if err := m.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's permissions to anyone
 			return cmp.Or(m.recopy(ctx), err)
 		}
 	}

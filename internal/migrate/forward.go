@@ -161,7 +161,7 @@ func (m *Migration) copyEffect(ctx context.Context, request proto.Message) error
 		return nil
 	}
 	// No fence stops a change of users. One that came too late for the cut is never copied, and so never acknowledged.
-	if err := m.copyRights(ctx); err != nil {
+	if err := m.copyPermissions(ctx); err != nil {
 		return err
 	}
 	_, hasPassword := request.(interface{ GetPassword() string })

@@ -177,7 +177,7 @@ func (m *Migration) lead(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { m.follow(ctx) })
 	for name, look := range map[string]func(context.Context) error{
-		"copying leases": m.tendLeases, "copying users and roles": m.copyRights, "copying passwords": m.copyPasswords,
+		"copying leases": m.tendLeases, "copying users and roles": m.copyPermissions, "copying passwords": m.copyPasswords,
 		"copying compactions": m.copyFloor, "lifting the fence of a failed cut": m.tendFences,
 	} {
 		tasks.Go(func() { m.poll(ctx, name, look) })

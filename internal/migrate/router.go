@@ -76,7 +76,7 @@ func (r *Router) Forward(ctx context.Context, c state.Credential, req proto.Mess
 func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Message) (result state.Result) {
 	ctx, cancel := context.WithTimeout(ctx, r.opts.Timeout)
 	defer cancel()
-	err := r.opts.Leader.Courier.Run(ctx, route.Errand{
+	err := r.opts.Leader.Forwarder.Run(ctx, route.Request{
 		Here: func(ctx context.Context) error {
 			result = r.local.Forward(ctx, c, req)
 			return result.Err
@@ -119,7 +119,7 @@ func (r *Router) Index(ctx context.Context) (uint64, error) {
 }
 
 func (r *Router) askIndex(ctx context.Context) (state.Result, error) {
-	return route.Ask(ctx, r.opts.Leader.Courier, route.Query[state.Result]{
+	return route.Ask(ctx, r.opts.Leader.Forwarder, route.Query[state.Result]{
 		Here: func(ctx context.Context) (result state.Result, err error) {
 			result.Index, err = r.local.Index(ctx)
 			return result, err
@@ -161,8 +161,8 @@ func decodeOrder(encoded []byte) (order Order) {
 
 // ServeOrder answers [peer.CallMigrate].
 func (r *Router) ServeOrder(ctx context.Context, encoded []byte) (reply []byte, _ error) {
-	err := r.opts.Leader.Courier.Run(ctx, route.Errand{
-		Patience: 3 * r.opts.Leader.Courier.ElectionTimeout,
+	err := r.opts.Leader.Forwarder.Run(ctx, route.Request{
+		Timeout: 3 * r.opts.Leader.Forwarder.ElectionTimeout,
 		Here: func(ctx context.Context) error {
 			report, err := r.local.Obey(ctx, decodeOrder(encoded))
 			if err == nil {

@@ -4,8 +4,8 @@ import "time"
 
 // For accounts.go.
 const (
-	// rightsLimit is how long reading every user and role may take. Each is a commit of etcd's.
-	rightsLimit = time.Minute
+	// permissionsLimit is how long reading every user and role may take. Each is a commit of etcd's.
+	permissionsLimit = time.Minute
 )
 
 // For cut.go.

@@ -65,7 +65,7 @@ func (r *Replica) wireNetwork() {
 	r.health = newJudge(c, r.store, r.routes)
 	r.leader = leader.NewCaller(r.life, leader.Options{
 		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Verdict: r.Verdict, ReadReplica: c.readReplica,
-		FeedRoundTrip: func() time.Duration { return r.follower.Distance() }, ElectionTimeout: c.ElectionTimeout, Metrics: c.Metrics,
+		FeedRoundTrip: func() time.Duration { return r.follower.RoundTrip() }, ElectionTimeout: c.ElectionTimeout, Metrics: c.Metrics,
 	})
 	monitor := health.MonitorOptions{
 		Judge: r.health, Routes: r.routes, Renewals: r.leader.Renewals, CommitTime: r.leader.CommitTime,

@@ -66,7 +66,7 @@ func (r *Replica) wireWrites() (err error) {
 	r.log = &write.Cluster{Store: r.store, Network: r.network, Leader: r.leader, Node: r.node, Health: r.health, Verdict: r.monitor.Verdict}
 	r.quota = upkeep.NewQuota(r.forUpkeep(), c.Quota, c.KeepAllHistory)
 	r.writes = write.New(write.Options{
-		Courier: r.leader.Courier, Upstream: r.log, Witnesses: r.log, Quota: r.quota, Memory: r.memory, Spacing: r.leader.WriteSpacing(),
+		Forwarder: r.leader.Forwarder, Upstream: r.log, Witnesses: r.log, Quota: r.quota, Memory: r.memory, Spacing: r.leader.WriteSpacing(),
 		File: write.StoreFile{Store: r.store}, Ledger: r.store.Applier.Ledger(),
 		CommitTime: r.leader.CommitTime, Speed: func() (entry, commit time.Duration) { return r.node.Speed() }, // only a leader asks
 		SmallJobs: c.SmallJobs, Show: r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.forwarded.WithLabelValues("write"),

@@ -36,7 +36,7 @@ func (s *Shutdown) HandOver() {
 	if s.node == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.life, handOverTimeout+handOverTrips*s.routes.Distance())
+	ctx, cancel := context.WithTimeout(s.life, handOverTimeout+handOverTrips*s.routes.RoundTrip())
 	defer cancel()
 	if err := s.node.Succession.HandOver(ctx); err != nil {
 		s.logger.Warn("could not hand over the lead", "error", err)
@@ -65,7 +65,7 @@ func (s *Shutdown) waitsFor(handler leader.Handler) leader.Handler {
 // it has taken. What a leader proposed just before it handed over is committed
 // by its successor, and only this replica can tell the clients so.
 func (s *Shutdown) settle() {
-	grace, stop := s.Grace(settleTimeout + handOverTrips*s.routes.Distance())
+	grace, stop := s.Grace(settleTimeout + handOverTrips*s.routes.RoundTrip())
 	defer stop()
 	defer context.AfterFunc(grace, func() { s.stop(nil) })()
 	s.unsettled.Close()

@@ -57,11 +57,11 @@ func (r *Replica) wireAudit() {
 		AnyDisputed: func() bool { return r.node != nil && r.node.AnyDisputed() },
 		Cleared:     func() uint64 { return r.node.Cleared() },
 		Attached:    func() bool { return r.follower.Attached() },
-		Ballots: func(own raftnode.Ballot) (map[uint64]raftnode.Ballot, []uint64) {
+		StateHashes: func(own raftnode.StateHash) (map[uint64]raftnode.StateHash, []uint64) {
 			if c.readReplica {
-				return r.follower.Ballots(own)
+				return r.follower.StateHashes(own)
 			}
-			return r.node.Ballots(own)
+			return r.node.StateHashes(own)
 		},
 	})
 }

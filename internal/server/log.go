@@ -43,7 +43,7 @@ func (w *LogWriter) Write(text []byte) (int, error) {
 	case ahead > 0:
 		w.push(text)
 	default:
-		w.await(text, logPatience)
+		w.await(text, logTimeout)
 	}
 	return len(text), nil
 }

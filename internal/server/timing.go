@@ -20,8 +20,8 @@ const (
 
 // For log.go.
 const (
-	// logPatience is how long a line is waited for. That keeps the last lines before a crash, unless the reader has stalled.
-	logPatience = 20 * time.Millisecond
+	// logTimeout is how long a line is waited for. That keeps the last lines before a crash, unless the reader has stalled.
+	logTimeout = 20 * time.Millisecond
 	// logFarewell is how long an exit waits for them.
 	logFarewell = time.Second
 )

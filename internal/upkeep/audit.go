@@ -25,9 +25,9 @@ type AuditOptions struct {
 	Interval time.Duration
 	// Build names the code that applies entries and stores them: the release, and its storage engine.
 	Build func() string
-	// Ballots offers this replica's ballot to the others. It returns the latest
+	// StateHashes offers this replica's hash to the others. It returns the latest
 	// of each member, and which of them vote.
-	Ballots func(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64)
+	StateHashes func(own raftnode.StateHash) (hashes map[uint64]raftnode.StateHash, voters []uint64)
 	// AnyDisputed reports whether some member waits for a verdict. It is false on a read replica.
 	AnyDisputed func() bool
 	// Cleared returns the index of the last dispute that any member is known to have come through. Only members call it.
@@ -61,11 +61,11 @@ type Audit struct {
 	// views has room for the one view that waits to be hashed, and skipped counts those that a newer one pushed out.
 	views   chan heldView
 	skipped atomic.Int64
-	// offered is the last ballot that the others were given.
+	// offered is the last hash that the others were given.
 	offering sync.Mutex
-	offered  raftnode.Ballot
+	offered  raftnode.StateHash
 	// agreed is the last verdict, for read replicas to compare with.
-	agreed atomic.Pointer[raftnode.Ballot]
+	agreed atomic.Pointer[raftnode.StateHash]
 
 	decided, mismatches, dropped prometheus.Counter
 	differing                    prometheus.Gauge
@@ -84,7 +84,7 @@ func (v heldView) release() {
 
 // round is this replica's part in one audit.
 type round struct {
-	own      raftnode.Ballot
+	own      raftnode.StateHash
 	hashed   time.Time
 	took     time.Duration
 	decided  bool
@@ -103,7 +103,7 @@ func NewAudit(r Replica, options AuditOptions) *Audit {
 	}
 	declare.GaugeFunc("swapline_audit_disputed", "1 while this replica answers nothing from its state, which differs from a voter's with no verdict.",
 		func() float64 { return metric.Flag(r.Store.Disputed()) })
-	a.agreed.Store(new(raftnode.Ballot))
+	a.agreed.Store(new(raftnode.StateHash))
 	return a
 }
 
@@ -139,17 +139,17 @@ func (a *Audit) awaitVerdict() {
 		a.idleSince = time.Time{}
 	case a.idleSince.IsZero():
 		a.idleSince = time.Now()
-	case time.Since(a.idleSince) > verdictPatience+2*time.Duration(a.took.Load()):
+	case time.Since(a.idleSince) > resultTimeout+2*time.Duration(a.took.Load()):
 		a.Resign(&store.Doubt{Reason: fmt.Sprintf("the voters differed at index %d, and no audit has told which side this file is a copy of", open.Index)})
 	}
 }
 
-// opposed reports whether a voter differs by its latest ballot, which may have come since the last comparison.
+// opposed reports whether a voter differs by its latest hash, which may have come since the last comparison.
 func (a *Audit) opposed() bool {
 	a.offering.Lock()
 	defer a.offering.Unlock()
-	ballots, voters := a.Ballots(a.offered)
-	return len(judge(a.offered, ballots, voters).opposed) > 0
+	hashes, voters := a.StateHashes(a.offered)
+	return len(judge(a.offered, hashes, voters).opposed) > 0
 }
 
 func (a *Audit) due() bool {
@@ -167,7 +167,7 @@ func (a *Audit) due() bool {
 func (a *Audit) Offer(view *backend.View) {
 	view.Retain()
 	select {
-	case older := <-a.views: // the others' ballots are for the newest
+	case older := <-a.views: // the others' hashes are for the newest
 		older.release()
 		a.skipped.Add(1)
 	default:
@@ -182,7 +182,7 @@ func (a *Audit) VotersDiffer(index uint64) { a.disputes.share(index) }
 func (a *Audit) Replaced(cleared uint64) { a.disputes.drop(cleared) }
 
 // Agreed returns the last hash that the voters decided on, or that mixed builds favoured.
-func (a *Audit) Agreed() raftnode.Ballot { return *a.agreed.Load() }
+func (a *Audit) Agreed() raftnode.StateHash { return *a.agreed.Load() }
 
 // Close releases a view that was never hashed. Run and the applier must have stopped.
 func (a *Audit) Close() {
@@ -238,7 +238,7 @@ func (a *Audit) hash(ctx context.Context, view heldView) *round {
 		}
 		return nil
 	}
-	own := raftnode.Ballot{Audit: raftnode.Audit{Index: index, Hash: hash}, Origin: a.replica.Store.Origin(), Build: xxhash.Sum64String(a.Build())}
+	own := raftnode.StateHash{Audit: raftnode.Audit{Index: index, Hash: hash}, Origin: a.replica.Store.Origin(), Build: xxhash.Sum64String(a.Build())}
 	return &round{own: own, hashed: time.Now(), took: time.Since(began)}
 }
 
@@ -247,19 +247,19 @@ func (a *Audit) drop(count int64, reason string, key string, value any) {
 	a.replica.Logger.Warn("an audit was dropped", "reason", reason, key, value)
 }
 
-// compare acts on the ballots so far, and reports whether all are in.
+// compare acts on the hashes so far, and reports whether all are in.
 func (a *Audit) compare(r *round) (complete bool) {
 	a.offering.Lock()
 	a.offered = r.own
-	ballots, voters := a.Ballots(r.own)
+	hashes, voters := a.StateHashes(r.own)
 	a.offering.Unlock()
-	v := judge(r.own, ballots, voters)
+	v := judge(r.own, hashes, voters)
 	for _, id := range v.differing {
 		if !slices.Contains(r.reported, id) {
 			r.reported = append(r.reported, id)
 			a.mismatches.Inc()
 			a.replica.Logger.Error("another replica's state differs from this one's", "member", strconv.FormatUint(id, 16), "index", r.own.Index,
-				"hash", strconv.FormatUint(r.own.Hash, 16), "itsHash", strconv.FormatUint(ballots[id].Hash, 16), "mixedBuilds", v.mixed)
+				"hash", strconv.FormatUint(r.own.Hash, 16), "itsHash", strconv.FormatUint(hashes[id].Hash, 16), "mixedBuilds", v.mixed)
 		}
 	}
 	if len(r.reported) > 0 || v.decided {
@@ -270,7 +270,7 @@ func (a *Audit) compare(r *round) (complete bool) {
 	}
 	if !r.decided && !v.decided && v.mixed && v.favoured {
 		// As the hash of no build, it puts a read replica that differs in dispute, and takes nobody's disk.
-		a.agreed.Store(&raftnode.Ballot{Audit: raftnode.Audit{Index: r.own.Index, Hash: v.hash}})
+		a.agreed.Store(&raftnode.StateHash{Audit: raftnode.Audit{Index: r.own.Index, Hash: v.hash}})
 	}
 	if v.decided && !r.decided {
 		r.decided = true
@@ -279,7 +279,7 @@ func (a *Audit) compare(r *round) (complete bool) {
 	return v.complete
 }
 
-func (a *Audit) accept(own raftnode.Ballot, hash uint64) {
+func (a *Audit) accept(own raftnode.StateHash, hash uint64) {
 	agreed := own
 	agreed.Hash = hash
 	a.agreed.Store(&agreed)

@@ -23,8 +23,8 @@ type disputes struct {
 	confirmed uint64
 }
 
-// weigh acts on the ballots so far, of a round that has had no verdict before.
-func (d *disputes) weigh(r *round, v verdict) {
+// weigh acts on the hashes so far, of a round that has had no verdict before.
+func (d *disputes) weigh(r *round, v auditResult) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	disk := d.replica.Store
@@ -46,7 +46,7 @@ func (d *disputes) weigh(r *round, v verdict) {
 	if d.since.IsZero() {
 		d.since = time.Now()
 	}
-	if v.awaited && time.Since(d.since) < ballotPatience+2*r.took {
+	if v.awaited && time.Since(d.since) < hashTimeout+2*r.took {
 		return
 	}
 	d.open(r.own.Index, v.opposed)

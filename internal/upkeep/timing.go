@@ -4,20 +4,20 @@ import "time"
 
 // For audit.go.
 const (
-	// comparePause is how soon a replica looks again for ballots that are missing.
+	// comparePause is how soon a replica looks again for hashes that are missing.
 	comparePause = 250 * time.Millisecond
 	// While any member's state is in dispute, the pause between audits grows between these.
 	minRetrial = 5 * time.Second
 	maxRetrial = 10 * time.Minute
-	// verdictPatience is how long a read replica waits for the audit after a dispute, on top of twice the time that hashing took here.
-	verdictPatience = 2 * ballotPatience
+	// resultTimeout is how long a read replica waits for the audit after a dispute, on top of twice the time that hashing took here.
+	resultTimeout = 2 * hashTimeout
 )
 
 // For dispute.go.
 const (
-	// ballotPatience is how long a voter that is up has to give the ballot that may bring
+	// hashTimeout is how long a voter that is up has to give the hash that may bring
 	// a verdict, on top of twice the time that hashing took here.
-	ballotPatience = 5 * time.Second
+	hashTimeout = 5 * time.Second
 )
 
 // For housekeeper.go.

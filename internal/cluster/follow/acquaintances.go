@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxAcquaintances covers the downstreams of three ancestors.
-	maxAcquaintances = mostPackedFanOut + 2*mostFanOut
+	maxAcquaintances = mostCompressedFanOut + 2*mostFanOut
 	// askedAcquaintances keeps a whole tree from crowding its top while the voters are down.
 	askedAcquaintances = 3
 )

@@ -19,7 +19,7 @@ import (
 )
 
 // feedFrom has a server for the disk accept a replica whose last entry is this one, in its leader's term.
-func feedFrom(t *testing.T, disk storetest.Disk, last epoch.Landmark) *peer.Conn {
+func feedFrom(t *testing.T, disk storetest.Disk, last epoch.TermBoundary) *peer.Conn {
 	network := peer.New(peer.Options{
 		Identity: func() peer.Identity { return peer.Identity{Cluster: storetest.Cluster, Member: 2} },
 		Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
@@ -51,7 +51,7 @@ func TestAReplicaThatAttachedFromAheadGetsOnlyItsOwnHistory(t *testing.T) {
 	for term, want := range map[uint64]bool{2: true, 4: false} {
 		disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 		commitPuts(disk, 2, 9, 2)
-		conn := feedFrom(t, disk, epoch.Landmark{Index: 20, Term: 2})
+		conn := feedFrom(t, disk, epoch.TermBoundary{Index: 20, Term: 2})
 		commitPuts(disk, 10, 30, term)
 		fed := false
 		for !fed {

@@ -77,7 +77,7 @@ func successor(ctx context.Context, network *peer.Network, own lineage, members 
 	return 0
 }
 
-// namesake is part of the standing of whoever has a voter's address and name.
+// namesake is part of the status of whoever has a voter's address and name.
 type namesake struct {
 	Name     string
 	Cluster  uint64
@@ -105,7 +105,7 @@ func (n namesake) mayHaveReplaced(own lineage) bool {
 func namesakeOf(ctx context.Context, network *peer.Network, voter state.Member) namesake {
 	for _, url := range voter.PeerURLs {
 		asking, cancel := context.WithTimeout(ctx, network.Stretch(peer.Address{URL: url}, handshakeTimeout, askTrips))
-		reply, err := network.Inquire(asking, url, peer.CallStanding)
+		reply, err := network.Inquire(asking, url, peer.CallNodeStatus)
 		cancel()
 		var standing namesake
 		if err == nil && json.Unmarshal(reply, &standing) == nil && standing.Name == voter.Name {

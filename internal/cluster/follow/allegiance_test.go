@@ -21,7 +21,7 @@ func (o occupant) url(t *testing.T) string {
 		return silentVoter(t)
 	}
 	network := networkOf(t, o.Cluster)
-	network.HandleCall(peer.CallStanding, func(context.Context, peer.Identity, []byte) ([]byte, error) {
+	network.HandleCall(peer.CallNodeStatus, func(context.Context, peer.Identity, []byte) ([]byte, error) {
 		restored := &datadir.Founding{Contents: datadir.Contents{Index: 1}}
 		return json.Marshal(namesake{Name: o.Name, Cluster: o.Cluster, Founding: restored})
 	})

@@ -22,13 +22,13 @@ type Auditor interface {
 // Attached reports whether this replica has the backlog of an upstream that is fit.
 func (f *Follower) Attached() bool { return f.attached.Load() }
 
-// Ballots returns the voters' verdict. It stands as the one ballot of the voter at the top.
-func (f *Follower) Ballots(own raftnode.Ballot) (ballots map[uint64]raftnode.Ballot, voters []uint64) {
+// StateHashes returns the voters' verdict. It stands as the one hash of the voter at the top.
+func (f *Follower) StateHashes(own raftnode.StateHash) (hashes map[uint64]raftnode.StateHash, voters []uint64) {
 	p := f.Position()
 	if len(p.Path) == 0 {
 		return nil, nil
 	}
-	return map[uint64]raftnode.Ballot{p.Path[0]: p.Audit}, p.Path[:1]
+	return map[uint64]raftnode.StateHash{p.Path[0]: p.Audit}, p.Path[:1]
 }
 
 // learnDisputes keeps a file from being served after a start, if it has missed the audit of a dispute that is still open.

@@ -16,7 +16,7 @@ import (
 const farTrip = 240 * time.Millisecond
 
 func TestDistantReplicaIsNotCutOffWhileItMoves(t *testing.T) {
-	expectTimeToMove(t, func(f *Follower) { f.Routes.SetDistance(farTrip) })
+	expectTimeToMove(t, func(f *Follower) { f.Routes.SetRoundTrip(farTrip) })
 }
 
 func TestReplicaThatHasJustBecomeDistantIsNotCutOffWhileItMoves(t *testing.T) {
@@ -34,7 +34,7 @@ func expectTimeToMove(t *testing.T, learn func(*Follower)) {
 		learn(f)
 		f.Health.HearUpstream(1, health.Summary{})
 		monitor := health.NewMonitor(health.MonitorOptions{
-			Judge: f.Health, Routes: f.Routes, Renewals: route.NewLane(nil), CommitTime: f.Distance, MoveTime: f.MoveTime,
+			Judge: f.Health, Routes: f.Routes, Renewals: route.NewLane(nil), CommitTime: f.RoundTrip, MoveTime: f.MoveTime,
 			Distrust: func() health.Reason { return health.Healthy }, ElectionTimeout: time.Second,
 		})
 		go monitor.Run(t.Context())

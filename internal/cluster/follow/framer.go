@@ -13,16 +13,16 @@ import (
 const maxRelayed = 128 << 10
 
 // framer turns the log into frames. The downstreams that keep up all want the
-// same one, so it is encoded and packed once, or passed on as it arrived.
+// same one, so it is encoded and compressed once, or passed on as it arrived.
 type framer struct {
 	store *store.Store
 
 	mu sync.Mutex
-	// plain is the newest frame that was made here, and packed the newest for those that unpack.
-	plain, packed excerpt
+	// plain is the newest frame that was made here, and compressed the newest for those that decompress.
+	plain, compressed excerpt
 	// arrived holds the last frames from a read replica's own upstream, oldest first.
-	arrived []excerpt
-	packer  peer.Packer
+	arrived    []excerpt
+	compressor peer.Compressor
 }
 
 // excerpt is a frame of the entries after one index, through another.
@@ -46,7 +46,7 @@ func (f *framer) relay(e excerpt) {
 
 // after returns the next frames for a downstream that has the entries through
 // index, and the last index in them.
-func (f *framer) after(index uint64, unpacks bool) (frames [][]byte, through uint64, err error) {
+func (f *framer) after(index uint64, decompresses bool) (frames [][]byte, through uint64, err error) {
 	if f.store.Log.OnDiskOnly(index + 1) { // nobody else should wait for the disk
 		e, err := f.read(index)
 		return [][]byte{e.frame}, e.through, err
@@ -54,21 +54,21 @@ func (f *framer) after(index uint64, unpacks bool) (frames [][]byte, through uin
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, e := range f.arrived {
-		if e.after == index && e.through <= f.store.Applier.Applied() && (unpacks || e.frame[0] != framePacked) {
+		if e.after == index && e.through <= f.store.Applier.Applied() && (decompresses || e.frame[0] != frameCompressed) {
 			frames, index = append(frames, e.frame), e.through
 		}
 	}
 	if len(frames) > 0 {
 		return frames, index, nil
 	}
-	e, err := f.makeLocked(index, unpacks)
+	e, err := f.makeLocked(index, decompresses)
 	return [][]byte{e.frame}, e.through, err
 }
 
-func (f *framer) makeLocked(index uint64, unpacks bool) (excerpt, error) {
+func (f *framer) makeLocked(index uint64, decompresses bool) (excerpt, error) {
 	latest := &f.plain
-	if unpacks {
-		latest = &f.packed
+	if decompresses {
+		latest = &f.compressed
 	}
 	if latest.after == index && latest.frame != nil {
 		return *latest, nil
@@ -77,9 +77,9 @@ func (f *framer) makeLocked(index uint64, unpacks bool) (excerpt, error) {
 	if err != nil {
 		return excerpt{}, err
 	}
-	if unpacks {
-		if packed, ok := f.packer.Pack([]byte{framePacked, 0}, e.frame[1:]); ok {
-			e.frame = packed
+	if decompresses {
+		if compressed, ok := f.compressor.Compress([]byte{frameCompressed, 0}, e.frame[1:]); ok {
+			e.frame = compressed
 		}
 	}
 	if e.through >= latest.through {

@@ -25,11 +25,11 @@ func TestFramesArePackedOnlyForThoseThatUnpack(t *testing.T) {
 	storetest.Must(t, disk.Applier.Await(t.Context(), before+1))
 
 	f := framer{store: disk.Store}
-	for _, unpacks := range []bool{true, false, true} {
-		frames, _, err := f.after(before, unpacks)
+	for _, decompresses := range []bool{true, false, true} {
+		frames, _, err := f.after(before, decompresses)
 		storetest.Must(t, err)
-		storetest.Equal(t, "smaller than the command", len(frames[0]) < len(command), unpacks)
-		again, _, err := f.after(before, unpacks)
+		storetest.Equal(t, "smaller than the command", len(frames[0]) < len(command), decompresses)
+		again, _, err := f.after(before, decompresses)
 		storetest.Must(t, err)
 		storetest.Equal(t, "the next downstream shares it", &again[0][0] == &frames[0][0], true)
 		if _, got, err := decodeFrame(frames[0]); err != nil || len(got) != 1 || !proto.Equal(got[0], entry) {
@@ -39,14 +39,14 @@ func TestFramesArePackedOnlyForThoseThatUnpack(t *testing.T) {
 
 	f.relay(excerpt{after: before, through: before + 1, frame: []byte("applied")})
 	f.relay(excerpt{after: before + 1, through: before + 2, frame: []byte("not yet applied")})
-	for _, unpacks := range []bool{true, false} {
-		frames, through, err := f.after(before, unpacks)
+	for _, decompresses := range []bool{true, false} {
+		frames, through, err := f.after(before, decompresses)
 		storetest.Must(t, err)
 		storetest.Equal(t, "passed on as it arrived", string(bytes.Join(frames, nil)), "applied")
 		storetest.Equal(t, "through", through, before+1)
 	}
 
-	f.arrived[0].frame = []byte{framePacked}
+	f.arrived[0].frame = []byte{frameCompressed}
 	frames, _, err := f.after(before, false)
 	storetest.Must(t, err)
 	storetest.Equal(t, "the kind sent in place of a packed frame", frames[0][0], frameEntries)

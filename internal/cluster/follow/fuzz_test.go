@@ -12,7 +12,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add(entries)
 	f.Add(heartbeat)
 	f.Add([]byte{frameEntries})
-	f.Add([]byte{framePacked, 0})
+	f.Add([]byte{frameCompressed, 0})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if b, entries, err := decodeFrame(frame); err == nil && (b == nil) == (len(entries) == 0) {
 			t.Errorf("decoded %v and %d entries, want one or the other", b, len(entries))

@@ -42,13 +42,13 @@ type request struct {
 	// After is the last index that the replica has.
 	After uint64
 	// History is that of the entries which it has received. The third release sends and reads only the last of them, Applied.
-	History epoch.History  `json:",omitzero"`
-	Applied epoch.Landmark `json:",omitzero"`
+	History epoch.History      `json:",omitzero"`
+	Applied epoch.TermBoundary `json:",omitzero"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
 	Desperate bool
-	// Unpacks says that the replica can take packed entries, as earlier versions cannot.
+	// Unpacks says that the replica can take compressed entries, as earlier versions cannot.
 	Unpacks bool
 	// Newest is the highest cluster version that the replica's build knows.
 	Newest compat.Version
@@ -69,7 +69,7 @@ type answer struct {
 	// entries then start once an ack has said which file was swapped in.
 	NeedsFile uint64
 	// Landmarks go with that file.
-	Landmarks []epoch.Landmark `json:",omitempty"`
+	Landmarks []epoch.TermBoundary `json:",omitempty"`
 	Beat      beat
 	// Forked declines because the replica has applied entries that the answerer's history lacks.
 	Forked bool `json:",omitempty"`
@@ -125,7 +125,7 @@ type Position struct {
 	// Inlet is set if the replica has a zone.
 	Inlet Inlet `json:",omitzero"`
 	// Audit is the latest hash on which a majority of the voters agreed.
-	Audit raftnode.Ballot
+	Audit raftnode.StateHash
 	// Disputed, unless it is zero, says that the voter at the top hears a member that is in dispute at that index.
 	Disputed uint64 `json:",omitempty"`
 	// Cleared is the index of the last dispute that the voters have settled.
@@ -144,7 +144,7 @@ type ack struct {
 const (
 	frameEntries byte = iota + 1
 	frameBeat
-	framePacked // a zero follows, and then the packed entries
+	frameCompressed // a zero follows, and then the compressed entries
 	frameDelta
 )
 
@@ -169,8 +169,8 @@ func decodeFrame(frame []byte) (*beat, []*raftpb.Entry, error) {
 	case frameBeat:
 		b := new(beat)
 		return b, nil, json.Unmarshal(body, b)
-	case framePacked:
-		body = peer.Unpack(nil, body[min(1, len(body)):])
+	case frameCompressed:
+		body = peer.Decompress(nil, body[min(1, len(body)):])
 		defer peer.Return(body)
 		fallthrough
 	case frameEntries:

@@ -9,8 +9,8 @@ const (
 	voterFanOutPerCore = 2
 	leastVoterFanOut   = 4
 	// These leave room on a link of 1 Gbit/s.
-	mostFanOut       = 8
-	mostPackedFanOut = 16
+	mostFanOut           = 8
+	mostCompressedFanOut = 16
 
 	// A partial replica costs its upstream little beyond the requests that it passes up.
 	partialPerCore = 64
@@ -21,8 +21,8 @@ const (
 type role struct {
 	cores int
 	voter bool
-	// leads is set for a leader that has followers, and packs for a feed that takes a third of the bytes.
-	leads, packs bool
+	// leads is set for a leader that has followers, and compresses for a feed that takes a third of the bytes.
+	leads, compresses bool
 }
 
 func (r role) fanOut() int {
@@ -33,8 +33,8 @@ func (r role) fanOut() int {
 		return leastVoterFanOut
 	}
 	most := mostFanOut
-	if r.packs {
-		most = mostPackedFanOut
+	if r.compresses {
+		most = mostCompressedFanOut
 	}
 	return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), most)
 }

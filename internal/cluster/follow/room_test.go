@@ -36,14 +36,14 @@ func TestThoseWhoIgnoreTheirAppointmentsDelayOthersOnlySoLong(t *testing.T) {
 
 func TestTheFanOutFollowsTheCoresAndSparesLinksAndTheLeader(t *testing.T) {
 	for r, want := range map[role]int{
-		{cores: 1}:                                         3,
-		{cores: 2}:                                         6,
-		{cores: 64, packs: true}:                           8,
-		{cores: 1, voter: true, packs: true}:               4,
-		{cores: 4, voter: true, packs: true}:               8,
-		{cores: 64, voter: true, packs: true}:              16,
-		{cores: 64, voter: true}:                           8,
-		{cores: 64, voter: true, packs: true, leads: true}: 4,
+		{cores: 1}:                    3,
+		{cores: 2}:                    6,
+		{cores: 64, compresses: true}: 8,
+		{cores: 1, voter: true, compresses: true}:               4,
+		{cores: 4, voter: true, compresses: true}:               8,
+		{cores: 64, voter: true, compresses: true}:              16,
+		{cores: 64, voter: true}:                                8,
+		{cores: 64, voter: true, compresses: true, leads: true}: 4,
 	} {
 		if got := r.fanOut(); got != want {
 			t.Errorf("%+v feeds %d, want %d", r, got, want)

@@ -60,11 +60,11 @@ type Server struct {
 
 // downstream is one replica being fed. Its fields are guarded by Server.mu.
 type downstream struct {
-	id      uint64
-	url     string
-	partial bool
-	unpacks bool
-	newest  compat.Version
+	id           uint64
+	url          string
+	partial      bool
+	decompresses bool
+	newest       compat.Version
 	// ahead is its history, if this replica had yet to apply all of that when it accepted it. Only its feed's sender uses it.
 	ahead epoch.History
 	// room is how many downstreams there could be when it was accepted.
@@ -120,7 +120,7 @@ func (s *Server) beat() beat {
 	way, _ := s.Routes.Get()
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started), Run: s.Run}
 	b.Voters = s.Health.Summary()
-	b.Distance = s.Routes.Distance()
+	b.Distance = s.Routes.RoundTrip()
 	if b.Zone, b.Leaving = s.Health.Place.Zone, s.Health.Leaving(); b.Zone != "" && len(b.Path) == 1 {
 		b.Inlet = Inlet{1, b.Path[0]}
 	}
@@ -214,7 +214,7 @@ func turnAwayOutdated(conn *peer.Conn) {
 func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	reply := answer{Store: s.Store.StoreID(), Beat: s.beat(), Sifts: req.Part != nil && s.sifts()}
 	voter := !s.Store.Identity().ReadReplica
-	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, packs: req.Unpacks}.fanOut())
+	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, compresses: req.Unpacks}.fanOut())
 	if voter {
 		members, _, _ := s.Store.Members() // only a hint
 		for _, m := range members {
@@ -255,9 +255,9 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		}
 		return nil, reply
 	}
-	d := &downstream{id: id, url: req.URL, zone: req.Zone, unpacks: req.Unpacks, newest: req.Newest, hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
+	d := &downstream{id: id, url: req.URL, zone: req.Zone, decompresses: req.Unpacks, newest: req.Newest, hold: max(req.After, oldest), fetching: reply.TooOld, moved: time.Now(), room: room}
 	if reply.Accepted = true; reply.TooOld {
-		reply.NeedsFile, reply.Landmarks = oldest, s.Store.History().Landmarks()
+		reply.NeedsFile, reply.Landmarks = oldest, s.Store.History().TermBoundaries()
 	}
 	if theirs.Last > reply.Beat.Applied {
 		d.ahead = theirs
@@ -380,7 +380,7 @@ func (s *Server) sendEntries(conn *peer.Conn, d *downstream, sent uint64) (uint6
 	if err := s.recompare(d); err != nil {
 		return 0, err
 	}
-	frames, through, err := s.framer.after(sent, d.unpacks)
+	frames, through, err := s.framer.after(sent, d.decompresses)
 	if err != nil {
 		return 0, err
 	}

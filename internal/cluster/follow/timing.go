@@ -79,6 +79,6 @@ const (
 
 // For zones.go.
 const (
-	// zonePatience is how long a replica waits for a busy donor in its own zone, before it takes a file from outside.
-	zonePatience = time.Minute
+	// zoneTimeout is how long a replica waits for a busy donor in its own zone, before it takes a file from outside.
+	zoneTimeout = time.Minute
 )

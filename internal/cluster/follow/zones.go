@@ -58,7 +58,7 @@ func (f *Follower) lookHomeFirst(ctx context.Context, anywhere *search, since ti
 	if f.Zone != "" && anywhere.request.TakesFile {
 		home := f.homeward()
 		home.request.TakesFile, home.stagger = true, 0
-		if found := f.look(ctx, home); found != nil || home.busy && time.Since(since) < zonePatience {
+		if found := f.look(ctx, home); found != nil || home.busy && time.Since(since) < zoneTimeout {
 			return home, found
 		}
 	}

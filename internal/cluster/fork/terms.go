@@ -12,7 +12,7 @@ import (
 
 // A question is a request for a feed, in that release's form. It has no entries and takes no file, so it is always declined.
 type question struct {
-	Applied epoch.Landmark
+	Applied epoch.TermBoundary
 	History epoch.History `json:",omitzero"`
 	Newest  compat.Version
 }
@@ -45,7 +45,7 @@ func (q *inquiry) rulesOut(ctx context.Context, index uint64, e epoch.Epoch) boo
 		index = 0
 	}
 	if q.err == nil {
-		q.last, q.err = q.ask(ctx, question{epoch.Landmark{Index: index, Term: e.Term}, epoch.Entry(index, e.Term, e.ID), compat.Newest})
+		q.last, q.err = q.ask(ctx, question{epoch.TermBoundary{Index: index, Term: e.Term}, epoch.Entry(index, e.Term, e.ID), compat.Newest})
 	}
 	return q.err == nil && q.last.Forked
 }

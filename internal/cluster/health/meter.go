@@ -42,9 +42,9 @@ func (m *meter) pace() time.Duration { return max(m.usual(), m.stall) }
 
 // A trail remembers how far the cluster had got at each recent moment. It lets
 // lag be measured in time: a count of entries means minutes when writes are few.
-type trail struct{ marks []mark }
+type trail struct{ marks []sample }
 
-type mark struct {
+type sample struct {
 	at    time.Time
 	index uint64
 }
@@ -53,7 +53,7 @@ func (t *trail) note(now time.Time, index uint64) {
 	for len(t.marks) > 0 && now.Sub(t.marks[0].at) > trailLength {
 		t.marks = t.marks[1:]
 	}
-	t.marks = append(t.marks, mark{now, index})
+	t.marks = append(t.marks, sample{now, index})
 }
 
 // since returns the first index noted after a moment, or else the last one.
@@ -61,6 +61,6 @@ func (t *trail) since(moment time.Time) uint64 {
 	if len(t.marks) == 0 {
 		return 0
 	}
-	i, _ := slices.BinarySearchFunc(t.marks, moment, func(m mark, moment time.Time) int { return m.at.Compare(moment) })
+	i, _ := slices.BinarySearchFunc(t.marks, moment, func(m sample, moment time.Time) int { return m.at.Compare(moment) })
 	return t.marks[min(i, len(t.marks)-1)].index
 }

@@ -58,7 +58,7 @@ func (m watched) renewInVain() {
 	never := func(ctx context.Context, _ peer.Address) (int, error) { <-ctx.Done(); return 0, ctx.Err() }
 	here := func(ctx context.Context) (int, error) { return never(ctx, peer.Address{}) }
 	go func() {
-		_, _ = route.Ask(ctx, route.Courier{Routes: m.routes, Life: ctx}, route.Query[int]{Lane: m.lane, There: never, Here: here})
+		_, _ = route.Ask(ctx, route.Forwarder{Routes: m.routes, Life: ctx}, route.Query[int]{Lane: m.lane, There: never, Here: here})
 	}()
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // history returns the entries behind an accepted disk's contents. An earlier release does not say.
-func (s Standing) history() epoch.History {
+func (s NodeStatus) history() epoch.History {
 	if s.History.Last != 0 {
 		return s.History
 	}
@@ -59,7 +59,7 @@ func (s situation) unheard() (readers []state.ReadReplica) {
 }
 
 // requireAllHeard refuses to found from the best of the accepted disks while a replica that may have more is missing.
-func requireAllHeard(best Standing, founders []Standing) error {
+func requireAllHeard(best NodeStatus, founders []NodeStatus) error {
 	if len(best.LeftOut) > 0 {
 		return notYetf("the members %q may have writes that %q lacks, and its --initial-cluster does not list them. "+
 			"List each whose disk was accepted too. To go on without one, accept again with --give-up NAME", best.LeftOut, best.Name)

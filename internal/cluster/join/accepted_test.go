@@ -43,12 +43,12 @@ func acceptedAt(t *testing.T, last, tenth uint64) *starter {
 func TestAcceptedDisksThatForkedWithinAnEpochAreNotRankedByLength(t *testing.T) {
 	longer := acceptedAt(t, 300, 10)
 	for tenth, forked := range map[uint64]bool{10: false, 0: true} {
-		shorter, err := acceptedAt(t, 20, tenth).standing()
+		shorter, err := acceptedAt(t, 20, tenth).nodeStatus()
 		storetest.Must(t, err)
-		reply, err := longer.serveStanding(t.Context(), peer.Identity{}, shorter.History.Append(nil))
-		var best Standing
+		reply, err := longer.serveStatus(t.Context(), peer.Identity{}, shorter.History.Append(nil))
+		var best NodeStatus
 		storetest.Must(t, errors.Join(err, json.Unmarshal(reply, &best)))
-		_, err = choose([]Standing{shorter, best})
+		_, err = choose([]NodeStatus{shorter, best})
 		storetest.Equal(t, "the founder is refused", err != nil, forked)
 
 		longer.claims.heard = map[string]Claim{"reader": {History: shorter.History}}
@@ -56,7 +56,7 @@ func TestAcceptedDisksThatForkedWithinAnEpochAreNotRankedByLength(t *testing.T) 
 	}
 }
 
-func (s Standing) undigested() Standing {
+func (s NodeStatus) undigested() NodeStatus {
 	s.History = s.History.Undigested()
 	return s
 }

@@ -108,7 +108,7 @@ func (s situation) highestClaimed() (revision int64) {
 }
 
 // requireClaimsMet refuses the best of the accepted disks if it lacks what a read replica has claimed.
-func requireClaimsMet(best Standing, claims []Claim) error {
+func requireClaimsMet(best NodeStatus, claims []Claim) error {
 	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
 		switch is := epoch.Rank(best.history(), c.history()); {
 		case is == epoch.Forked || c.forked:

@@ -20,7 +20,7 @@ func TestAClaimFromTheOtherSideOfARollbackIsNotTakenForMet(t *testing.T) {
 		{Index: 21, Term: 5}: ahead, {Index: 22, Term: 7}: ahead,
 		{Index: 15, Term: 2}: parted, {Index: 40, Term: 3}: parted, {Index: 15, Term: 6}: parted,
 	} {
-		if got := fmt.Sprint(requireClaimsMet(Standing{History: history}, []Claim{{Last: last}})); !strings.Contains(got, want) {
+		if got := fmt.Sprint(requireClaimsMet(NodeStatus{History: history}, []Claim{{Last: last}})); !strings.Contains(got, want) {
 			t.Errorf("a claim of %+v gave %q, want %q", last, got, want)
 		}
 	}

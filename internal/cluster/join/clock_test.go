@@ -6,15 +6,15 @@ import (
 )
 
 func TestClocksThatWereNeverSetOutvoteNoOther(t *testing.T) {
-	unset, right, ahead := Standing{Clock: time.Unix(60, 0)}, Standing{Clock: today}, Standing{Clock: today.Add(time.Hour)}
+	unset, right, ahead := NodeStatus{Clock: time.Unix(60, 0)}, NodeStatus{Clock: today}, NodeStatus{Clock: today.Add(time.Hour)}
 	for _, c := range []struct {
-		founders []Standing
-		want     Standing
+		founders []NodeStatus
+		want     NodeStatus
 	}{
-		{[]Standing{right, unset, unset}, right},
-		{[]Standing{ahead, unset, right}, right},
-		{[]Standing{ahead, right, unset, unset, unset}, right},
-		{[]Standing{unset, unset, unset}, unset},
+		{[]NodeStatus{right, unset, unset}, right},
+		{[]NodeStatus{ahead, unset, right}, right},
+		{[]NodeStatus{ahead, right, unset, unset, unset}, right},
+		{[]NodeStatus{unset, unset, unset}, unset},
 	} {
 		if got := middleClock(c.founders); !got.Equal(c.want.Clock) {
 			t.Errorf("%d founders went by %v, and not by %v", len(c.founders), got, c.want.Clock)

@@ -117,7 +117,7 @@ func (s *sentry) survives(a answer, known Roster) bool {
 }
 
 // disowns reports whether the replica's settings state another store than this.
-func (s Standing) disowns(store state.StoreID) bool { return s.Stated && s.Store != store }
+func (s NodeStatus) disowns(store state.StoreID) bool { return s.Stated && s.Store != store }
 
 // foundedEmptyBeside reports whether a founder of another cluster answered, which began with no data.
 // One that an earlier release founded is left alone, or an upgrade could stop it.
@@ -157,7 +157,7 @@ func (s *starter) HearContest(body []byte) error {
 		}
 		return nil
 	}
-	if s.situation().standing().disowns(got.Store) { // the third release calls regardless
+	if s.situation().nodeStatus().disowns(got.Store) { // the third release calls regardless
 		return nil
 	}
 	if s.survivor.Swap(&got.Survivor) == nil && id.Cluster == 0 {

@@ -11,7 +11,7 @@ import (
 func TestALateLookAtAnAnswerMakesNoClusterYounger(t *testing.T) {
 	asked := time.Now().Add(-time.Minute)
 	founded := asked.Add(-time.Hour)
-	a := answer{Standing: Standing{Clock: asked, Founding: &datadir.Founding{At: founded}}, asked: asked}
+	a := answer{NodeStatus: NodeStatus{Clock: asked, Founding: &datadir.Founding{At: founded}}, asked: asked}
 	if !a.predates(founded.Add(time.Second)) {
 		t.Error("a cluster was taken for younger than what came a second after it")
 	}

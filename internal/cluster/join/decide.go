@@ -13,7 +13,7 @@ import (
 type step string
 
 const (
-	// stepRun goes on to vetting and raft, as the disk has its cluster.
+	// stepRun goes on to the startup check and raft, as the disk has its cluster.
 	stepRun step = "run"
 	// stepWait decides again after a pause.
 	stepWait step = "wait"

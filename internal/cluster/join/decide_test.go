@@ -111,11 +111,11 @@ func among(a, b, c trait) situation {
 		}
 	}
 	for _, other := range all[1:] {
-		standing := other.standing()
-		if standing.inCluster() {
-			standing.Members = other.file.members
+		nodeStatus := other.nodeStatus()
+		if nodeStatus.inCluster() {
+			nodeStatus.Members = other.file.members
 		}
-		all[0].answers = append(all[0].answers, answer{Standing: standing, url: urlOf(other.Name)})
+		all[0].answers = append(all[0].answers, answer{NodeStatus: nodeStatus, url: urlOf(other.Name)})
 	}
 	return all[0]
 }

@@ -14,12 +14,12 @@ import (
 // found starts a cluster if every founder is free to, and this is the one to
 // decide: the first by name of those with the most advanced contents.
 func (s situation) found() decision {
-	self := s.standing()
+	self := s.nodeStatus()
 	if !self.MayFound && !self.AwaitsInit {
 		return waitFor(s.whyNotFounding())
 	}
 	founders, best, err := s.agree(self)
-	outdone := func(f Standing) bool { return f.hasData() && f.Contents != best.Contents }
+	outdone := func(f NodeStatus) bool { return f.hasData() && f.Contents != best.Contents }
 	switch {
 	case err != nil:
 		return waitFor(err)
@@ -35,8 +35,8 @@ func (s situation) found() decision {
 	return decision{step: stepFound, cluster: s.newCluster, founding: founding}
 }
 
-// agree returns every founder's standing, and that of the one whose contents the cluster starts from.
-func (s situation) agree(self Standing) (founders []Standing, best Standing, err error) {
+// agree returns every founder's status, and that of the one whose contents the cluster starts from.
+func (s situation) agree(self NodeStatus) (founders []NodeStatus, best NodeStatus, err error) {
 	if self.AwaitsInit && !slices.ContainsFunc(s.relevant(), func(a answer) bool { return a.Init }) {
 		return nil, best, s.whyNotFounding()
 	}
@@ -65,7 +65,7 @@ func (s situation) agree(self Standing) (founders []Standing, best Standing, err
 }
 
 // storeOf returns the first store ID that a founder has.
-func storeOf(founders []Standing) (id state.StoreID) {
+func storeOf(founders []NodeStatus) (id state.StoreID) {
 	for _, f := range founders {
 		id = cmp.Or(id, f.Store)
 	}
@@ -73,7 +73,7 @@ func storeOf(founders []Standing) (id state.StoreID) {
 }
 
 // draft returns the founding of a cluster from this disk's contents.
-func (s situation) draft(self Standing, founders []Standing) (_ *datadir.Founding, err error) {
+func (s situation) draft(self NodeStatus, founders []NodeStatus) (_ *datadir.Founding, err error) {
 	members := append(asMembers(s.founders()), s.absentVoters()...)
 	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders), Regions: s.disk.Regions.Keeping(self.Revision)}
 	for i, f := range founders {
@@ -110,9 +110,9 @@ func (s situation) whyNotFounding() notYet {
 	return obstacle
 }
 
-// gather returns the standing of each founder, if all are free to found on the same terms.
-func gather(self Standing, names []string, answers []answer) (founders []Standing, err error) {
-	answers = append(slices.Clip(answers), answer{Standing: self})
+// gather returns the status of each founder, if all are free to found on the same terms.
+func gather(self NodeStatus, names []string, answers []answer) (founders []NodeStatus, err error) {
+	answers = append(slices.Clip(answers), answer{NodeStatus: self})
 	initialized := slices.ContainsFunc(answers, func(a answer) bool { return a.Init && slices.Contains(names, a.Name) })
 	for _, name := range names {
 		i := slices.IndexFunc(answers, func(a answer) bool { return a.Name == name })
@@ -130,10 +130,10 @@ func gather(self Standing, names []string, answers []answer) (founders []Standin
 		case answers[i].Charter != self.Charter:
 			return nil, notYetf("the founders' flags differ: %q has %s, and this replica %s", name, answers[i].Charter, self.Charter)
 		}
-		if slices.ContainsFunc(founders, func(s Standing) bool { return s.ID == answers[i].ID }) {
+		if slices.ContainsFunc(founders, func(s NodeStatus) bool { return s.ID == answers[i].ID }) {
 			return nil, notYetf("%q has the ID of another founder, as its disk is a copy: move its data directory away", name)
 		}
-		founders = append(founders, answers[i].Standing)
+		founders = append(founders, answers[i].NodeStatus)
 	}
 	return founders, nil
 }
@@ -141,9 +141,9 @@ func gather(self Standing, names []string, answers []answer) (founders []Standin
 // choose returns the founder whose contents the cluster starts from. Every
 // founder reaches the same verdict, so none gives up its data for a cluster that
 // another refuses to found.
-func choose(founders []Standing) (Standing, error) {
-	best := slices.MaxFunc(founders, func(a, b Standing) int { return a.Contents.Compare(b.Contents) })
-	if !best.hasData() && slices.ContainsFunc(founders, func(s Standing) bool { return s.HasDoubted || s.Accepted }) {
+func choose(founders []NodeStatus) (NodeStatus, error) {
+	best := slices.MaxFunc(founders, func(a, b NodeStatus) int { return a.Contents.Compare(b.Contents) })
+	if !best.hasData() && slices.ContainsFunc(founders, func(s NodeStatus) bool { return s.HasDoubted || s.Accepted }) {
 		// An empty cluster would deny all that was saved.
 		return best, notYetf("every accepted disk is empty or damaged: restore a backup, or move each data directory away to start with no data")
 	}

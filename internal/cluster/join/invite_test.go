@@ -23,7 +23,7 @@ func TestDiskWithASilentPeerURLListensUntilASurvivorCanInviteIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const silentDial = 1100 * time.Millisecond
 		j.listener.start()
-		time.Sleep(2*silentDial + standingTimeout)
+		time.Sleep(2*silentDial + statusTimeout)
 		storetest.Equal(t, "listening when the invitation comes", j.listener.listening(), true)
 		time.Sleep(2 * time.Second)
 		storetest.Equal(t, "listening well after", j.listener.listening(), false)

@@ -22,7 +22,7 @@ func (s *starter) VetGrowth(ctx context.Context, change state.MemberChange) erro
 	if change.Kind != state.MemberAdd && change.Kind != state.MemberPromote {
 		return nil
 	}
-	self, err := s.standing()
+	self, err := s.nodeStatus()
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (s situation) requireNoMinority() error {
 	case !s.joinsOnly() && isMinority(founders, asMembers(s.founders())):
 		return unsafeSettings(founders)
 	case s.resumesAsMinority():
-		told := settingsIn(s.standing(), s.answers)
+		told := settingsIn(s.nodeStatus(), s.answers)
 		if all(founders, func(name string) bool { return slices.Equal(told[name], founders) }) {
 			return unsafeSettings(founders)
 		}
@@ -104,9 +104,9 @@ func unsafeSettings(founders []string) error {
 }
 
 // settingsIn maps the name of this replica, and of each member that says, to those with whom it would found.
-func settingsIn(self Standing, answers []answer) map[string][]string {
+func settingsIn(self NodeStatus, answers []answer) map[string][]string {
 	told := map[string][]string{}
-	for _, a := range append(slices.Clip(answers), answer{Standing: self}) {
+	for _, a := range append(slices.Clip(answers), answer{NodeStatus: self}) {
 		if !a.inCluster() || a.Cluster == self.Cluster {
 			told[a.Name] = a.WouldFoundWith
 		}

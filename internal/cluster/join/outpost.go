@@ -69,7 +69,7 @@ func (o *Outpost) voters() []state.Member {
 func (o *Outpost) meet(ctx context.Context) (met bool) {
 	meeting := datadir.Meeting{At: time.Now(), Token: o.store.Identity().Met.Token}
 	for _, url := range o.othersURLs(nil, o.voters()) {
-		s, err := ask[Standing](ctx, o.surveyor, url, peer.CallStanding, nil)
+		s, err := ask[NodeStatus](ctx, o.surveyor, url, peer.CallNodeStatus, nil)
 		if err != nil || s.Cluster != o.store.Identity().Cluster {
 			continue
 		}

@@ -44,7 +44,7 @@ func (r raise) firstRevision(now time.Time) (int64, error) {
 // middleClock returns the median of the founders' clocks, so that a minority of wrong ones sets
 // no revision. Of two in the middle it takes the later: an early start repeats revisions at once.
 // If that one was never set, it takes the earliest that was.
-func middleClock(founders []Standing) time.Time {
+func middleClock(founders []NodeStatus) time.Time {
 	var clocks []time.Time
 	for _, s := range founders {
 		if !s.Clock.IsZero() { // earlier releases do not tell
@@ -57,7 +57,7 @@ func middleClock(founders []Standing) time.Time {
 }
 
 // requireNoClockBehind refuses a time that may be in the future: the next restore would start below it.
-func requireNoClockBehind(founders []Standing, at time.Time) error {
+func requireNoClockBehind(founders []NodeStatus, at time.Time) error {
 	const tolerance = time.Minute
 	for _, s := range founders {
 		if lag := at.Sub(s.Clock); s.Clock.Year() >= firstYear && lag > tolerance {

@@ -46,7 +46,7 @@ func newStarter(on surveyor) *starter {
 	s.listener.store = s.opened.stated
 	// A survivor waits out each URL that is silent, in its dial and again in its calls.
 	s.listener.period = on.network.Stretch(peer.Address{}, listeningPeriod(on.PeerURLs), 0) * time.Duration(max(1, len(on.PeerURLs)))
-	on.network.HandleCall(peer.CallStanding, s.serveStanding)
+	on.network.HandleCall(peer.CallNodeStatus, s.serveStatus)
 	on.network.HandleCall(peer.CallInvite, s.listener.serve)
 	on.network.OnIncompatible(s.listener.hearIncompatible)
 	return s
@@ -222,26 +222,26 @@ func (s *starter) writeGenesis(ctx context.Context, cluster uint64, founding *da
 	return err
 }
 
-func (s *starter) standing() (Standing, error) {
-	standing := s.situation().standing()
-	if standing.inCluster() {
+func (s *starter) nodeStatus() (NodeStatus, error) {
+	nodeStatus := s.situation().nodeStatus()
+	if nodeStatus.inCluster() {
 		known, err := s.roster()
-		standing.Members, standing.AsOf, standing.Store = known.Members, known.Index, s.store.StoreID()
-		return standing, err
+		nodeStatus.Members, nodeStatus.AsOf, nodeStatus.Store = known.Members, known.Index, s.store.StoreID()
+		return nodeStatus, err
 	}
-	if standing.Stranded = s.stranded.Load(); s.chosen.Load() {
-		standing.MayFound, standing.AwaitsInit = false, false
+	if nodeStatus.Stranded = s.stranded.Load(); s.chosen.Load() {
+		nodeStatus.MayFound, nodeStatus.AwaitsInit = false, false
 	}
-	return standing, nil
+	return nodeStatus, nil
 }
 
-func (s *starter) serveStanding(_ context.Context, _ peer.Identity, request []byte) ([]byte, error) {
-	standing, err := s.standing()
+func (s *starter) serveStatus(_ context.Context, _ peer.Identity, request []byte) ([]byte, error) {
+	nodeStatus, err := s.nodeStatus()
 	if err != nil {
 		return nil, err
 	}
-	if theirs, err := epoch.Decode(request); err == nil && standing.Accepted {
-		standing.History = s.store.DigestedFor(standing.History, theirs)
+	if theirs, err := epoch.Decode(request); err == nil && nodeStatus.Accepted {
+		nodeStatus.History = s.store.DigestedFor(nodeStatus.History, theirs)
 	}
-	return json.Marshal(standing)
+	return json.Marshal(nodeStatus)
 }

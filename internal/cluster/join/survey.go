@@ -20,9 +20,9 @@ type surveyor struct {
 	logger  *slog.Logger
 }
 
-// answer is a standing, and where and when it was asked for.
+// answer is a status, and where and when it was asked for.
 type answer struct {
-	Standing
+	NodeStatus
 	url   string
 	asked time.Time
 }
@@ -34,13 +34,13 @@ func (s surveyor) survey(ctx context.Context, urls []string) []answer {
 	var asking sync.WaitGroup
 	for i, url := range urls {
 		answers[i].url, answers[i].asked = url, time.Now()
-		asking.Go(func() { answers[i].Standing, _ = ask[Standing](ctx, s, url, peer.CallStanding, accepted) })
+		asking.Go(func() { answers[i].NodeStatus, _ = ask[NodeStatus](ctx, s, url, peer.CallNodeStatus, accepted) })
 	}
 	asking.Wait()
 	return slices.DeleteFunc(answers, func(a answer) bool { return a.ID == 0 })
 }
 
-func ask[Reply Standing | Claim](ctx context.Context, s surveyor, url string, method peer.Method, request []byte) (reply Reply, err error) {
+func ask[Reply NodeStatus | Claim](ctx context.Context, s surveyor, url string, method peer.Method, request []byte) (reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.callTimeout(url))
 	defer cancel()
 	body, err := s.network.Tell(ctx, url, method, request)
@@ -68,7 +68,7 @@ func (s surveyor) tell(ctx context.Context, notices map[string]contest) {
 // callTimeout bounds a call that is answered at once, on a new connection.
 func (s surveyor) callTimeout(url string) time.Duration {
 	const trips = 4
-	return s.network.Stretch(peer.Address{URL: url}, standingTimeout, trips)
+	return s.network.Stretch(peer.Address{URL: url}, statusTimeout, trips)
 }
 
 // those returns the answers for which holds is true.

@@ -41,15 +41,15 @@ const (
 
 // For survey.go.
 const (
-	standingTimeout = 500 * time.Millisecond
+	statusTimeout = 500 * time.Millisecond
 )
 
-// For vetting.go.
+// For startupcheck.go.
 const (
-	// vettingGrace is how long a starting replica that a majority has passed
+	// startupCheckGrace is how long a starting replica that a majority has passed
 	// waits for the others, in case one of them knows better.
-	vettingGrace = 300 * time.Millisecond
-	vettingPoll  = 10 * time.Millisecond
+	startupCheckGrace = 300 * time.Millisecond
+	startupCheckPoll  = 10 * time.Millisecond
 	// inquiryInterval is how often one that lacks a majority looks for the reason.
 	inquiryInterval = 500 * time.Millisecond
 )

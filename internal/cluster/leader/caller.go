@@ -42,8 +42,8 @@ type Options struct {
 
 // A Caller is one replica's end of the calls for the leader.
 type Caller struct {
-	// Courier runs a request here if this replica leads, and otherwise at the next hop.
-	Courier route.Courier
+	// Forwarder runs a request here if this replica leads, and otherwise at the next hop.
+	Forwarder route.Forwarder
 	// Reads and Renewals are the kinds of query that may go through a relay. Reads is nil on
 	// a read replica, which takes an index only from a replica that has compared their histories.
 	Reads, Renewals *route.Lane
@@ -56,7 +56,7 @@ type Caller struct {
 // NewCaller also gives the route table its relays. Calls end with life.
 func NewCaller(life context.Context, o Options) *Caller {
 	c := &Caller{
-		opts: o, Courier: route.Courier{Routes: o.Routes, Life: life, ElectionTimeout: o.ElectionTimeout},
+		opts: o, Forwarder: route.Forwarder{Routes: o.Routes, Life: life, ElectionTimeout: o.ElectionTimeout},
 		relayed: metric.In(o.Metrics).Counter("swapline_relayed_calls_total", "Calls for the leader that were sent through a peer, since the straight way seemed broken."),
 	}
 	c.Renewals = route.NewLane(c.renewalRelayDelay)

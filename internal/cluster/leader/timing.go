@@ -23,7 +23,7 @@ const (
 
 // CommitTime returns how long the disks and the round trips make any commit take from here.
 func (c *Caller) CommitTime() time.Duration {
-	trips := 2 * c.opts.Routes.Distance()
+	trips := 2 * c.opts.Routes.RoundTrip()
 	if c.opts.ReadReplica {
 		trips = tripsWithMove * c.opts.FeedRoundTrip()
 	}
@@ -42,5 +42,5 @@ func (c *Caller) relayDelay(least time.Duration, late health.Delay) time.Duratio
 	if c.opts.Health.Late(late) == health.AtMost {
 		least = congestedRelayDelay
 	}
-	return max(least, c.opts.Routes.Distance()*5/4)
+	return max(least, c.opts.Routes.RoundTrip()*5/4)
 }

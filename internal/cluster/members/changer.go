@@ -68,8 +68,8 @@ func (c *Changer) commit(ctx context.Context, command state.Command) (result sta
 	handOver := c.handOverTime(command)
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout+handOver)
 	defer cancel()
-	err = c.Leader.Courier.Run(ctx, route.Errand{
-		Patience: searchElections*c.Leader.Courier.ElectionTimeout + handOver,
+	err = c.Leader.Forwarder.Run(ctx, route.Request{
+		Timeout: searchElections*c.Leader.Forwarder.ElectionTimeout + handOver,
 		Here: func(ctx context.Context) (err error) {
 			result, err = c.Node.ChangeMembers(ctx, command.WithoutTokens(c.Store.Version()))
 			return err

@@ -141,7 +141,7 @@ func (n *Network) connected(ctx context.Context, key linkKey) (*link, error) {
 	}
 	var impatient <-chan time.Time
 	if l.suspect {
-		impatient = time.After(downPatience - time.Since(l.started))
+		impatient = time.After(downTimeout - time.Since(l.started))
 	}
 	select {
 	case <-l.dialled:

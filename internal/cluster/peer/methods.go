@@ -5,7 +5,7 @@ type Method uint8
 
 // The calls that replicas make. The numbers are part of the protocol.
 const (
-	CallStanding      Method = 1 // who are you, and of which cluster?
+	CallNodeStatus    Method = 1 // who are you, and of which cluster?
 	CallAdmit         Method = 2 // let this new disk join
 	CallReadIndex     Method = 3
 	CallRead          Method = 4 // answer this read, at this index or later

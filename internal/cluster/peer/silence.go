@@ -5,18 +5,18 @@ import (
 	"time"
 )
 
-// looks is how many times a peer is looked at within Patience.Short.
+// looks is how many times a peer is looked at within SilenceLimits.Short.
 const looks = 4
 
-// Patience is how long a peer that is being pinged may send nothing.
-type Patience struct {
+// SilenceLimits is how long a peer that is being pinged may send nothing.
+type SilenceLimits struct {
 	// Short holds at first. Long holds once the peer has been heard for that long, when more work would be lost.
 	Short, Long time.Duration
 }
 
 // WhileHeard returns a context that ends once a peer has gone silent, for a caller that cannot
 // wait until the connection is given up. A peer that is slow to reply still answers pings.
-func (n *Network) WhileHeard(ctx context.Context, to Address, p Patience) (context.Context, context.CancelFunc) {
+func (n *Network) WhileHeard(ctx context.Context, to Address, p SilenceLimits) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	if last, heard := n.lastSilence(to); last != nil && !heard {
 		cancel() // its reply would only join a queue
@@ -51,7 +51,7 @@ func (n *Network) lastSilence(to Address) (last *silence, heard bool) {
 }
 
 // OnSilence calls silent once a peer has gone silent, unless stop comes first.
-func (n *Network) OnSilence(to Address, p Patience, silent func()) (stop func()) {
+func (n *Network) OnSilence(to Address, p SilenceLimits, silent func()) (stop func()) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	key, gap := linkKey{from: n.options.Identity(), to: to}, p.Short/looks
 	last := n.link(key).pulse()

@@ -15,7 +15,7 @@ func TestASlowReplyIsNoSilence(t *testing.T) {
 		return body, nil
 	})
 	client := newNetwork(t, alice)
-	ctx, cancel := client.WhileHeard(t.Context(), to, Patience{Short: limit, Long: limit})
+	ctx, cancel := client.WhileHeard(t.Context(), to, SilenceLimits{Short: limit, Long: limit})
 	defer cancel()
 	if _, err := client.Call(ctx, to, method, nil); err != nil {
 		t.Error(err)
@@ -29,7 +29,7 @@ func TestAHandshakeThatHangsIsSilence(t *testing.T) {
 	}
 	defer listener.Close()
 	client, to := newNetwork(t, alice), Address{URL: "http://" + listener.Addr().String()}
-	ctx, cancel := client.WhileHeard(t.Context(), to, Patience{Short: 20 * time.Millisecond, Long: time.Hour})
+	ctx, cancel := client.WhileHeard(t.Context(), to, SilenceLimits{Short: 20 * time.Millisecond, Long: time.Hour})
 	defer cancel()
 	if _, err := client.Call(ctx, to, method, nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)

@@ -12,8 +12,8 @@ const (
 const (
 	// redialPause is how long calls fail at once after a failed dial.
 	redialPause = 50 * time.Millisecond
-	// downPatience is how long calls wait for a dial to a peer that was down.
-	downPatience = 100 * time.Millisecond
+	// downTimeout is how long calls wait for a dial to a peer that was down.
+	downTimeout = 100 * time.Millisecond
 	// probeGap and silentProbes find a silent peer in about a second. Probes are
 	// counted, not timed, so that a pause of this process blames nobody.
 	probeGap     = 250 * time.Millisecond
@@ -58,8 +58,8 @@ const (
 const (
 	// lookupLimit outlasts a resolver that tries three servers twice.
 	lookupLimit = 40 * time.Second
-	// freshPatience is how long a lookup is waited for when there is an older answer.
-	freshPatience = 100 * time.Millisecond
+	// freshTimeout is how long a lookup is waited for when there is an older answer.
+	freshTimeout = 100 * time.Millisecond
 	// nameLifetime is how long a name that nobody dials is remembered, once there are maxNames.
 	nameLifetime = time.Minute
 	maxNames     = 1024

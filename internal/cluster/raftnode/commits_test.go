@@ -49,16 +49,16 @@ func TestAMemberIsToldOfItsRemovalOnlyOnceThatIsSaved(t *testing.T) {
 	must(t, err)
 	go func() { _ = r.Network.Serve(t.Context(), listener) }()
 	removed := newNetwork(t, 3)
-	greet := func() verdict {
+	greet := func() greetingReply {
 		conn, err := removed.Dial(t.Context(), peer.Address{URL: "http://" + listener.Addr().String()}, peer.Raft)
 		must(t, err)
 		defer conn.Close()
 		must(t, peer.WriteJSON(conn, greeting{Since: 1}))
-		answer, _ := peer.ReadJSON[verdict](conn)
+		answer, _ := peer.ReadJSON[greetingReply](conn)
 		return answer
 	}
 	r.hearChange(memberChange(state.MemberRemove, 3), 2)
 	storetest.Equal(t, "verdict before the sync", greet(), "")
 	r.sync()
-	storetest.Equal(t, "verdict after it", greet(), verdictRemoved)
+	storetest.Equal(t, "verdict after it", greet(), replyRemoved)
 }

@@ -54,8 +54,8 @@ func (n *Node) settle() {
 		n.handle(ready)
 		n.prover.review()
 	}
-	if n.refills.due {
-		n.refills.steer()
+	if n.catchUps.due {
+		n.catchUps.steer()
 	}
 }
 
@@ -142,7 +142,7 @@ func (n *Node) send(m *raftpb.Message) {
 	n.tally.mark(m)
 	if m.GetTo() == n.id {
 		n.step(m)
-	} else if !n.encoded.queue(n.unflushed.add(n.links.outbox(m.GetTo())), m, n.inlet(m.GetTo()).worthPacking()) {
+	} else if !n.encoded.queue(n.unflushed.add(n.links.outbox(m.GetTo())), m, n.inlet(m.GetTo()).worthCompressing()) {
 		n.raft.ReportUnreachable(m.GetTo())
 	}
 }
@@ -193,7 +193,7 @@ func (n *Node) receive(m *raftpb.Message) {
 	default:
 		skipCommitted(m, n.raft.BasicStatus().GetCommit())
 		n.step(m)
-		n.refills.due = n.refills.due || n.refills.running[m.GetFrom()] != nil
+		n.catchUps.due = n.catchUps.due || n.catchUps.running[m.GetFrom()] != nil
 	}
 }
 

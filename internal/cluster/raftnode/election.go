@@ -54,7 +54,7 @@ func (e *elections) voteRefused(term uint64) {
 	if term == n.raft.BasicStatus().GetTerm() && term > e.refusedTerm && ElectionsBetween(max(e.ledTerm, e.startTerm), term) <= campaignRounds {
 		e.refusedTerm = term
 		// On slow disks a refusal comes a whole sync before the votes, and before the news that they are being synced.
-		e.hurry(raft.None, splitDelay+n.Routes.Distance()+min(n.Health.SyncTime(), syncNewsBeats*n.HeartbeatInterval))
+		e.hurry(raft.None, splitDelay+n.Routes.RoundTrip()+min(n.Health.SyncTime(), syncNewsBeats*n.HeartbeatInterval))
 	}
 }
 
@@ -78,7 +78,7 @@ func (e *elections) hurry(gone uint64, delay time.Duration) {
 		rank += len(voters)
 	}
 	// A turn lasts until its request for votes has arrived, which is a round trip and a half.
-	stagger := campaignStagger + 2*n.Routes.Distance()
+	stagger := campaignStagger + 2*n.Routes.RoundTrip()
 	// Others may give the leader up later, or start later, and only this voter's log may be able to win.
 	until := time.Now()
 	if gone != raft.None {

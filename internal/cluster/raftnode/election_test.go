@@ -105,9 +105,9 @@ func (r *rig) link(from uint64, hello greeting) (hangUp func()) {
 	conn, err := newNetwork(r.t, from).Dial(r.t.Context(), peer.Address{URL: "http://" + listener.Addr().String()}, peer.Raft)
 	must(r.t, err)
 	must(r.t, peer.WriteJSON(conn, hello))
-	_, err = peer.ReadJSON[verdict](conn)
+	_, err = peer.ReadJSON[greetingReply](conn)
 	must(r.t, err)
-	r.await(func() bool { return hello.Refill || r.inlet(from) != before })
+	r.await(func() bool { return hello.CatchUp || r.inlet(from) != before })
 	return func() {
 		_ = conn.Close()
 		<-served
@@ -119,7 +119,7 @@ func TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone(t *testing.T) {
 	close(r.joined)
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	leader := func() uint64 { way, _ := r.Routes.Get(); return way.Leader }
-	endOld, endNew, endRefill := r.link(2, greeting{}), r.link(2, greeting{}), r.link(2, greeting{Refill: true})
+	endOld, endNew, endRefill := r.link(2, greeting{}), r.link(2, greeting{}), r.link(2, greeting{CatchUp: true})
 	endOld()
 	storetest.Equal(t, "leader after the old link", leader(), 2)
 	endRefill()
@@ -131,8 +131,8 @@ func TestOnlyTheEndOfItsNewestLinkSaysThatTheLeaderIsGone(t *testing.T) {
 func TestALinkFromTheLeadersNextRunSaysThatItLeadsNoMore(t *testing.T) {
 	r := newRig(t)
 	close(r.joined)
-	defer r.link(2, greeting{Testimony: witness.Testimony{Boot: 1}})()
+	defer r.link(2, greeting{CounterReport: witness.CounterReport{Boot: 1}})()
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
-	defer r.link(2, greeting{Testimony: witness.Testimony{Boot: 2}})()
+	defer r.link(2, greeting{CounterReport: witness.CounterReport{Boot: 2}})()
 	r.await(func() bool { return r.raft.BasicStatus().RaftState == raft.StatePreCandidate })
 }

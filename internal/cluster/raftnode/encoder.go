@@ -14,22 +14,22 @@ type encoder struct {
 	// first and last are the entries in body. Entries never change, and the
 	// last one of a run decides all those before it.
 	first, last *raftpb.Entry
-	packer      peer.Packer
-	// packed is body's packed form, or empty if it should go as it is or nobody has tried.
-	packed []byte
-	tried  bool
+	compressor  peer.Compressor
+	// compressed is body's compressed form, or empty if it should go as it is or nobody has tried.
+	compressed []byte
+	tried      bool
 }
 
 // send reports whether an outbox, which may be nil, took the message.
-func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bool {
+func (e *encoder) send(outbox *peer.Outbox, m *raftpb.Message, mayCompress bool) bool {
 	if outbox != nil {
 		defer outbox.Flush()
 	}
-	return e.queue(outbox, m, mayPack)
+	return e.queue(outbox, m, mayCompress)
 }
 
 // queue is send, but leaves the outbox to be flushed.
-func (e *encoder) queue(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bool {
+func (e *encoder) queue(outbox *peer.Outbox, m *raftpb.Message, mayCompress bool) bool {
 	if outbox == nil {
 		return false
 	}
@@ -41,14 +41,14 @@ func (e *encoder) queue(outbox *peer.Outbox, m *raftpb.Message, mayPack bool) bo
 	if first, last := entries[0], entries[len(entries)-1]; first != e.first || last != e.last {
 		e.first, e.last = first, last
 		e.body = appendEntries(e.body[:0], entries)
-		e.packed, e.tried = e.packed[:0], false
+		e.compressed, e.tried = e.compressed[:0], false
 	}
-	if mayPack && !e.tried {
-		e.packed, _ = e.packer.Pack(e.packed, e.body)
+	if mayCompress && !e.tried {
+		e.compressed, _ = e.compressor.Compress(e.compressed, e.body)
 		e.tried = true
 	}
-	if mayPack && len(e.packed) > 0 {
-		return outbox.Queue(packedHead(e.head[1:]), e.packed)
+	if mayCompress && len(e.compressed) > 0 {
+		return outbox.Queue(compressedHead(e.head[1:]), e.compressed)
 	}
 	return outbox.Queue(e.head, e.body)
 }

@@ -52,7 +52,7 @@ func nameHistory(m *raftpb.Message, own epoch.History, unsaved []*raftpb.Entry) 
 		m.Context = own.Since(m.GetIndex()).DigestedAt(m.GetIndex()).Append(nil)
 	case raftpb.MsgSnap:
 		m.Context = own.DigestedAt(m.GetSnapshot().GetMetadata().GetIndex()).Append(nil)
-		m.Snapshot.Data, _ = binary.Append(nil, binary.BigEndian, own.Landmarks()) // fixed-size fields cannot fail
+		m.Snapshot.Data, _ = binary.Append(nil, binary.BigEndian, own.TermBoundaries()) // fixed-size fields cannot fail
 	}
 }
 
@@ -69,7 +69,7 @@ func (h *historian) checkLeader(m *raftpb.Message) error {
 			forked = h.forksFrom(leader.Leading())
 		}
 	} else {
-		forked = slices.ContainsFunc(landmarksOf(m), func(l epoch.Landmark) bool { return h.forksFrom(epoch.Entry(l.Index, l.Term, 0)) })
+		forked = slices.ContainsFunc(boundariesOf(m), func(l epoch.TermBoundary) bool { return h.forksFrom(epoch.Entry(l.Index, l.Term, 0)) })
 	}
 	if !forked {
 		return nil
@@ -91,27 +91,27 @@ func (h *historian) forksFrom(other epoch.History) bool {
 	return epoch.Compare(h.node.Store.History(), other) == epoch.Forked
 }
 
-// landmarksOf returns the entries that end or begin a term in an append or an offer. A leader of the third release names no more.
-func landmarksOf(m *raftpb.Message) []epoch.Landmark {
+// boundariesOf returns the entries that end or begin a term in an append or an offer. A leader of the third release names no more.
+func boundariesOf(m *raftpb.Message) []epoch.TermBoundary {
 	if m.GetType() == raftpb.MsgSnap {
 		data, oldest := m.GetSnapshot().GetData(), m.GetSnapshot().GetMetadata()
-		landmarks := make([]epoch.Landmark, len(data)/binary.Size(epoch.Landmark{}))
-		_, _ = binary.Decode(data, binary.BigEndian, landmarks) // there is enough for each
-		return slices.Insert(landmarks, 0, epoch.Landmark{Index: oldest.GetIndex(), Term: oldest.GetTerm()})
+		boundaries := make([]epoch.TermBoundary, len(data)/binary.Size(epoch.TermBoundary{}))
+		_, _ = binary.Decode(data, binary.BigEndian, boundaries) // there is enough for each
+		return slices.Insert(boundaries, 0, epoch.TermBoundary{Index: oldest.GetIndex(), Term: oldest.GetTerm()})
 	}
-	landmarks, entries := []epoch.Landmark{{Index: m.GetIndex(), Term: m.GetLogTerm()}}, m.GetEntries()
+	boundaries, entries := []epoch.TermBoundary{{Index: m.GetIndex(), Term: m.GetLogTerm()}}, m.GetEntries()
 	for i, e := range entries {
 		if i == 0 || i == len(entries)-1 || entries[i-1].GetTerm() != entries[i+1].GetTerm() {
-			landmarks = append(landmarks, epoch.Landmark{Index: e.GetIndex(), Term: e.GetTerm()})
+			boundaries = append(boundaries, epoch.TermBoundary{Index: e.GetIndex(), Term: e.GetTerm()})
 		}
 	}
-	return landmarks
+	return boundaries
 }
 
 // sharesHistory reports whether an answer to a poll may confirm a read from this file. It can come before any append.
 // A leader's read index is in its own epoch, unless it has the third release and is applying a long command. Then the file must
 // not be past the index, and some of that leader's entries must be committed here.
-func (h *historian) sharesHistory(t testimony) bool {
+func (h *historian) sharesHistory(t pollReply) bool {
 	n := h.node
 	leader := epoch.Entry(t.Commit, t.Term, t.Epoch)
 	if leader.Digests = t.digest; !h.forksFrom(leader) {

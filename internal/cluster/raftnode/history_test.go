@@ -22,10 +22,10 @@ func TestALeaderThatLacksCommittedEntriesIsNotFollowed(t *testing.T) {
 	appends := func(index, logTerm, term, count uint64) func(*rig) {
 		return func(r *rig) { r.hear(raftpb.MsgApp, 3, 3, entriesAfter(index, logTerm, term, count, index)) }
 	}
-	offers := func(index, term uint64, landmarks ...uint64) func(*rig) {
+	offers := func(index, term uint64, boundaries ...uint64) func(*rig) {
 		return func(r *rig) {
 			r.hear(raftpb.MsgSnap, 3, 3, &raftpb.Message{Snapshot: &raftpb.Snapshot{
-				Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}, Data: appendNumbers(nil, landmarks...),
+				Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}, Data: appendNumbers(nil, boundaries...),
 			}})
 		}
 	}
@@ -113,7 +113,7 @@ func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
 	}()
 	r.await(func() bool { return len(r.polls.waiting) == 1 })
 	for i, id := range []uint64{99, 72} {
-		frame := testimony{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
+		frame := pollReply{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
 		must(t, r.servePoll(2, frame[0], frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)
@@ -154,7 +154,7 @@ func TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead(t *testing.T) {
 	}()
 	r.await(func() bool { return len(r.polls.waiting) == 1 })
 	for i, digest := range []epoch.Digests{epoch.DigestAt(3, 99), r.Store.History().Digests} {
-		frame := testimony{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: 72, digest: digest, voters: []uint64{1, 2, 3}}.frame()
+		frame := pollReply{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: 72, digest: digest, voters: []uint64{1, 2, 3}}.frame()
 		must(t, r.servePoll(2, frame[0], frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)

@@ -19,7 +19,7 @@ import (
 )
 
 // A link is a connection on which one member sends and another listens. It
-// opens with a greeting and a verdict on it (see vetting.go). This file has
+// opens with a greeting and a reply to it (see greeting.go). This file has
 // the sending end, and listen.go the other. The listener sends back only a
 // peer.Notice now and then. Each of the sender's frames starts with one of these bytes.
 const (
@@ -27,7 +27,7 @@ const (
 	frameReport
 	frameQuestion
 	frameAnswer
-	framePacked
+	frameCompressed
 )
 
 // outboxBytes leaves room for raft's window, and an oversized entry on top.
@@ -101,7 +101,7 @@ func (ls *links) checkOwnURLs(listed []string) {
 func (ls *links) introduce(s peer.Sighting) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	if s.Member == ls.node.id || ls.node.greeter.listed(s.Member, greeting{Since: s.Since}) != verdictWelcome {
+	if s.Member == ls.node.id || ls.node.greeter.listed(s.Member, greeting{Since: s.Since}) != replyWelcome {
 		return
 	}
 	ls.update(s.Member, func(l *link) { l.advertised, l.since = s.PeerURLs, s.Since })

@@ -52,7 +52,7 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 		return
 	}
 	in := &inlet{conn: conn, hello: hello}
-	if hello.Refill {
+	if hello.CatchUp {
 		_ = ins.listen(in) // the leader sees the close
 		return
 	}
@@ -109,7 +109,7 @@ func (in *inlet) sighting() peer.Sighting {
 // the same Boot, which a machine that was cloned with its memory has.
 func (ins *inlets) hasTwin(ctx context.Context, id uint64, hello greeting) bool {
 	in := ins.node.inlet(id)
-	return in != nil && (in.hello.Boot != hello.Boot || !hello.Refill) && ins.node.prober.provesAlive(ctx, in, twinPatience+2*in.conn.RoundTrip())
+	return in != nil && (in.hello.Boot != hello.Boot || !hello.CatchUp) && ins.node.prober.provesAlive(ctx, in, twinTimeout+2*in.conn.RoundTrip())
 }
 
 var errBadFrame = errors.New("malformed frame on a raft link")
@@ -157,7 +157,7 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 	case m == nil:
 		n.witness.Record(from, in.hello.Boot, r.Counter)
 		n.reporter.hear(from, r)
-		if n.greeter.listed(from, in.hello) != verdictWelcome {
+		if n.greeter.listed(from, in.hello) != replyWelcome {
 			return errUnlisted
 		}
 	case m.GetFrom() == from && m.GetTo() == n.id: // raft checks neither
@@ -172,8 +172,8 @@ func decodeFrame(frame []byte) (*raftpb.Message, report, error) {
 		r, err := decodeReport(frame[1:])
 		return nil, r, err
 	}
-	if len(frame) > 0 && frame[0] == framePacked {
-		frame = unpack(frame[1:])
+	if len(frame) > 0 && frame[0] == frameCompressed {
+		frame = decompress(frame[1:])
 		defer peer.Return(frame)
 	}
 	if len(frame) == 0 || frame[0] != frameMessage {

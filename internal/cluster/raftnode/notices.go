@@ -12,28 +12,28 @@ import (
 // Audit is the hash of a member's state at one index.
 type Audit struct{ Index, Hash uint64 }
 
-// A Ballot is a member's part in an audit.
-type Ballot struct {
+// A StateHash is a member's part in an audit.
+type StateHash struct {
 	Audit
 	// Origin is the member whose applying made the state, and Build stands for the
 	// code that holds it.
 	Origin, Build uint64
 }
 
-// Ballots tells the peers this node's latest ballot. It returns that of each
+// StateHashes tells the peers this node's latest hash. It returns that of each
 // member that has been heard from lately, this one too, and the voters.
-func (n *Node) Ballots(own Ballot) (ballots map[uint64]Ballot, voters []uint64) {
-	if *n.peers.ballot.Swap(&own) != own {
+func (n *Node) StateHashes(own StateHash) (hashes map[uint64]StateHash, voters []uint64) {
+	if *n.peers.ownHash.Swap(&own) != own {
 		n.drive(n.reporter.announce) // ahead of any change of members that a dispute over it lets in
 	}
-	ballots = map[uint64]Ballot{n.Store.Identity().Member: own}
+	hashes = map[uint64]StateHash{n.Store.Identity().Member: own}
 	for id, r := range n.peers.recent(health.ReportLifetime) {
-		ballots[id] = r.Ballot
+		hashes[id] = r.Ballot
 	}
 	if known := n.peers.membership.Load(); known != nil {
 		voters = confState(known.members).GetVoters()
 	}
-	return ballots, voters
+	return hashes, voters
 }
 
 // AnyDisputed reports whether this member's state is in dispute, or that of one heard from lately.
@@ -43,7 +43,7 @@ func (n *Node) AnyDisputed() bool { return n.PeerDisputed() != 0 || n.Store.Disp
 func (n *Node) PeerDisputed() (index uint64) {
 	for _, r := range n.peers.recent(health.ReportLifetime) {
 		if r.Disputed {
-			index = max(index, cmp.Or(r.Ballot.Index, r.Applied, 1)) // it has no ballot after a restart
+			index = max(index, cmp.Or(r.Ballot.Index, r.Applied, 1)) // it has no hash after a restart
 		}
 	}
 	return index

@@ -10,7 +10,7 @@ import (
 func TestANewBallotGoesOutBeforeAnythingIsDoneAboutIt(t *testing.T) {
 	r := newRig(t)
 	r.drive(func() { r.reporter.sentAt = time.Now().Add(time.Hour) }) // so that no other report is due
-	own := Ballot{Audit: Audit{Index: 7, Hash: 'a'}}
-	r.Ballots(own)
+	own := StateHash{Audit: Audit{Index: 7, Hash: 'a'}}
+	r.StateHashes(own)
 	r.drive(func() { storetest.Equal(t, "the ballot in the last report", r.reporter.sent.Ballot, own) })
 }

@@ -21,7 +21,7 @@ type roster struct {
 // peers is what this node has heard from the others.
 type peers struct {
 	membership atomic.Pointer[roster]
-	ballot     atomic.Pointer[Ballot]
+	ownHash    atomic.Pointer[StateHash]
 
 	mu      sync.Mutex
 	reports map[uint64]heardReport
@@ -43,7 +43,7 @@ func (r heardReport) holds(now time.Time) bool {
 
 func newPeers() *peers {
 	p := &peers{reports: map[uint64]heardReport{}, boots: map[uint64]uint64{}}
-	p.ballot.Store(new(Ballot))
+	p.ownHash.Store(new(StateHash))
 	return p
 }
 

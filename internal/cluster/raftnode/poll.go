@@ -32,8 +32,8 @@ var ErrAskLeader = errors.New("this follower cannot poll now")
 // same run of the process, since it was given after they began.
 type question struct{ Boot, Number uint64 }
 
-// testimony is one member's state at some moment after a question was asked.
-type testimony struct {
+// pollReply is one member's state at some moment after a question was asked.
+type pollReply struct {
 	question
 	Term uint64
 	// Commit is zero unless the member leads and has committed in its term. A Barrier may lower it.
@@ -49,7 +49,7 @@ type testimony struct {
 
 // frame ends with the voters. The epoch's ID and the digest follow them after a zero, which no voter is.
 // Only a cluster that has left the third release behind has those.
-func (t testimony) frame() []byte {
+func (t pollReply) frame() []byte {
 	frame := appendNumbers(appendNumbers([]byte{frameAnswer}, t.Boot, t.Number, t.Term, t.Commit), t.voters...)
 	if sum, known := t.digest.At(t.Commit); known {
 		return appendNumbers(frame, raft.None, t.Epoch, uint64(sum))
@@ -66,7 +66,7 @@ type polls struct {
 	boot    uint64
 	last    uint64
 	waiting map[uint64]chan<- uint64
-	heard   map[uint64]testimony
+	heard   map[uint64]pollReply
 	// usual is a moving average of how long a poll takes.
 	usual time.Duration
 	// askedAll is when every voter was last asked.
@@ -132,7 +132,7 @@ func (n *Node) awaitPoll(ctx context.Context, number uint64, confirmed <-chan ui
 				n.ask(true)
 			}
 		})
-		if unseconded > lonelyAfter+n.Routes.Distance() {
+		if unseconded > lonelyAfter+n.Routes.RoundTrip() {
 			return 0, ErrAskLeader
 		}
 		pause = min(2*pause, maxPollPause)
@@ -163,16 +163,16 @@ func (n *Node) ask(everyone bool) {
 		n.unflushed.send(n.links.outbox(id), frame)
 	}
 	if leader == n.id {
-		n.hearAnswer(n.id, n.testify(q))
+		n.hearAnswer(n.id, n.replyToPoll(q))
 	} else {
 		n.unflushed.send(n.links.outbox(leader), frame)
 	}
 }
 
 // testify returns this node's answer to a question.
-func (n *Node) testify(q question) testimony {
+func (n *Node) replyToPoll(q question) pollReply {
 	status := n.raft.BasicStatus()
-	t := testimony{question: q, Term: n.prover.latestTerm(status)}
+	t := pollReply{question: q, Term: n.prover.latestTerm(status)}
 	if status.RaftState != raft.StateLeader {
 		return t
 	}
@@ -183,7 +183,7 @@ func (n *Node) testify(q question) testimony {
 }
 
 // hearAnswer notes an answer, and confirms the polls that it completes.
-func (n *Node) hearAnswer(from uint64, t testimony) {
+func (n *Node) hearAnswer(from uint64, t pollReply) {
 	if t.Boot != n.polls.boot || t.Number < n.polls.heard[from].Number {
 		return
 	}
@@ -230,7 +230,7 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 	switch {
 	case kind == frameQuestion && len(numbers) == 2:
 		n.drive(func() {
-			t := n.testify(question{numbers[0], numbers[1]})
+			t := n.replyToPoll(question{numbers[0], numbers[1]})
 			if t.Commit != 0 {
 				own := n.Store.History()
 				t.Epoch, t.digest = own.Newest().ID, own.Digests.Only(t.Commit)
@@ -238,7 +238,7 @@ func (n *Node) servePoll(from uint64, kind byte, body []byte) error {
 			n.unflushed.send(n.links.outbox(from), t.frame())
 		})
 	case kind == frameAnswer && len(numbers) >= 4:
-		t := testimony{question: question{numbers[0], numbers[1]}, Term: numbers[2], Commit: numbers[3]}
+		t := pollReply{question: question{numbers[0], numbers[1]}, Term: numbers[2], Commit: numbers[3]}
 		if end := 4 + slices.Index(numbers[4:], raft.None); end >= 4 && end+1 < len(numbers) {
 			if end+2 < len(numbers) {
 				t.digest = epoch.DigestAt(t.Commit, epoch.Digest(numbers[end+2]))

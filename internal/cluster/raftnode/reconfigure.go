@@ -72,8 +72,8 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.peers.membership.Store(&roster{members, index})
 	n.links.setMembers(members, index)
 	switch own := membership(members, n.id, n.PeerURLs); own {
-	case verdictWelcome:
-	case verdictRemoved: // it may be the only one that knows (see commits.go)
+	case replyWelcome:
+	case replyRemoved: // it may be the only one that knows (see commits.go)
 		n.Logger.Info("this member has been removed, and stops once another has saved that")
 		return
 	default:

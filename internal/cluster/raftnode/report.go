@@ -21,7 +21,7 @@ type report struct {
 	_             [17]byte // unused
 	Late          health.Delays
 	Vitals        health.Vitals
-	Ballot        Ballot
+	Ballot        StateHash
 	// Origin is that of the file as it is now, which may not be the one that was hashed.
 	Origin uint64
 	// Committed is the last entry that it knows to be committed, in Term.
@@ -70,18 +70,18 @@ func (rp *reporter) report() report {
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.transfer.needsLogAfter(),
 		Fit: own.Fit && !n.Health.Leaving(), Late: own.Late, Vitals: own.Vitals, CanElect: n.Health.CanElect(),
-		Ballot: *n.peers.ballot.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
+		Ballot: *n.peers.ownHash.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold,
 	}
 }
 
-// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new ballot.
+// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new hash.
 func (rp *reporter) announce() {
 	n := rp.node
 	age := time.Since(rp.sentAt)
-	if age < reportAtMostEvery && (rp.sent.NeedsLogAfter != 0 || n.transfer.needsLogAfter() == 0) && rp.sent.Ballot == *n.peers.ballot.Load() {
+	if age < reportAtMostEvery && (rp.sent.NeedsLogAfter != 0 || n.transfer.needsLogAfter() == 0) && rp.sent.Ballot == *n.peers.ownHash.Load() {
 		return
 	}
 	if r := rp.report(); r != rp.sent || n.Health.PeerAdrift() || age > reportAtLeastEvery-n.HeartbeatInterval {

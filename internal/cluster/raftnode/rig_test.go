@@ -31,7 +31,7 @@ type rig struct {
 	disk  storetest.Disk
 	trio  []state.Member
 	heard map[uint64]chan *raftpb.Message
-	// refilled gets what any member is sent on a refill's connection.
+	// refilled gets what any member is sent on a catch-up's connection.
 	refilled chan *raftpb.Message
 }
 
@@ -67,7 +67,7 @@ func startRigAt(t *testing.T, version compat.Version, proven bool) *rig {
 		r.finish()
 	})
 	must(t, r.prover.start(proven))
-	must(t, r.greeter.awaitVetting())
+	must(t, r.greeter.awaitStartupCheck())
 	must(t, r.startRaft())
 	r.await(func() bool { return r.links.get(2).outbox.Load() != nil && r.links.get(3).outbox.Load() != nil })
 	return r
@@ -79,11 +79,11 @@ func (r *rig) play(id uint64) state.Member {
 	r.heard[id] = heard
 	network.Handle(peer.Raft, func(_ context.Context, conn *peer.Conn) {
 		hello, err := peer.ReadJSON[greeting](conn)
-		if err != nil || peer.WriteJSON(conn, verdictWelcome) != nil {
+		if err != nil || peer.WriteJSON(conn, replyWelcome) != nil {
 			return
 		}
 		for frame, err := conn.ReadFrame(); err == nil; frame, err = conn.ReadFrame() {
-			if m, _, _ := decodeFrame(frame); m != nil && hello.Refill {
+			if m, _, _ := decodeFrame(frame); m != nil && hello.CatchUp {
 				r.refilled <- m
 			} else if m != nil {
 				heard <- m

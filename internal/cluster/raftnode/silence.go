@@ -110,5 +110,5 @@ func (s *silence) patience() time.Duration {
 	if time.Since(s.ledSince.last()) >= n.ElectionTimeout {
 		allowed = min(allowed, latenessFactor*s.lately())
 	}
-	return max(leastSilence, allowed) + 4*n.Routes.Distance() + 2*n.Health.LastingSyncTime()
+	return max(leastSilence, allowed) + 4*n.Routes.RoundTrip() + 2*n.Health.LastingSyncTime()
 }

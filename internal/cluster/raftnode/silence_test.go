@@ -15,7 +15,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.drive(func() {
 		s := &r.silence
-		r.Routes.SetDistance(0)
+		r.Routes.SetRoundTrip(0)
 		storetest.Equal(t, "with a new leader", s.patience(), r.ElectionTimeout*2/5)
 		s.ledSince.beat(s.ledSince.last().Add(-r.ElectionTimeout))
 		s.note(50 * time.Millisecond)
@@ -26,7 +26,7 @@ func TestPatienceWithALeaderFollowsItsRhythmAndItsDistance(t *testing.T) {
 		s.note(r.ElectionTimeout)
 		storetest.Equal(t, "with one that has been very late", s.patience(), r.ElectionTimeout*2/5)
 		s.worstAt = s.worstAt.Add(-2 * latenessMemory)
-		r.Routes.SetDistance(100 * time.Millisecond)
+		r.Routes.SetRoundTrip(100 * time.Millisecond)
 		storetest.Equal(t, "with a distant one that was late long ago", s.patience(), 600*time.Millisecond)
 	})
 }

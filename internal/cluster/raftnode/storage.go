@@ -8,7 +8,7 @@ import (
 )
 
 // storage shows the log to raft, which reads it inside drive. Entries that have
-// left memory are read outside: by a refill for a follower (see refill.go), and
+// left memory are read outside: by a catch-up for a follower (see catchup.go), and
 // ahead of the applier (see backlog.go).
 type storage struct {
 	node *Node
@@ -33,7 +33,7 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	case s.applying:
 		return s.forApplier(lo, hi)
 	case n.raft.BasicStatus().RaftState == raft.StateLeader:
-		n.refills.due = true
+		n.catchUps.due = true
 		return nil, nil
 	}
 	return s.read(lo, hi, maxSize) // a node that is told to campaign looks for membership changes

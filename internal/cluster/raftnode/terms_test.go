@@ -15,8 +15,8 @@ func TestACandidatesTermDependsOnlyOnItsElectionAndTheVotersRuns(t *testing.T) {
 	for runs, term := range map[uint64]uint64{0: 1_000_001, 7: 1_000_008, termsPerElection - 3: 1_999_998} {
 		t.Run(fmt.Sprint(runs), func(t *testing.T) {
 			r := startRigAt(t, compat.Third, true)
-			r.peers.restarted(2, greeting{Testimony: witness.Testimony{Boot: runs - r.witness.Boot()}})
-			r.peers.restarted(9, greeting{Testimony: witness.Testimony{Boot: 1}}) // which is no voter
+			r.peers.restarted(2, greeting{CounterReport: witness.CounterReport{Boot: runs - r.witness.Boot()}})
+			r.peers.restarted(9, greeting{CounterReport: witness.CounterReport{Boot: 1}}) // which is no voter
 			r.winPreVote()
 			r.expectSent(2, raftpb.MsgVote)
 			r.sync()
@@ -28,7 +28,7 @@ func TestACandidatesTermDependsOnlyOnItsElectionAndTheVotersRuns(t *testing.T) {
 // Those who have heard of a rival's term, and have given no vote in it, would refuse a lower one.
 func TestAPreVoteAsksAboutTheTermInWhichItsSenderWouldStand(t *testing.T) {
 	r := startRigAt(t, compat.Third, true)
-	r.peers.restarted(2, greeting{Testimony: witness.Testimony{Boot: 7 - r.witness.Boot()}})
+	r.peers.restarted(2, greeting{CounterReport: witness.CounterReport{Boot: 7 - r.witness.Boot()}})
 	r.winPreVote()
 	r.expectSent(2, raftpb.MsgPreVote, "term 1000008, index 1")
 	r.sync()

@@ -79,7 +79,7 @@ func (t *ticker) tickClocks() {
 func (t *ticker) upkeep() {
 	n := t.node
 	t.lastUpkeep = time.Now()
-	n.refills.due = n.refills.due || len(n.refills.running) > 0
+	n.catchUps.due = n.catchUps.due || len(n.catchUps.running) > 0
 	n.settle()
 	status := n.raft.BasicStatus()
 	n.reporter.reviewHealth(status)
@@ -93,7 +93,7 @@ func (t *ticker) upkeep() {
 	n.transfer.steer(status)
 	t.trim()
 	n.publishRoute()
-	n.Routes.SetDistance(n.prober.distance(status.Lead, n.voters))
+	n.Routes.SetRoundTrip(n.prober.distance(status.Lead, n.voters))
 	n.reporter.announce()
 	n.greeter.saveEvidence()
 	n.metrics.observe(status, n.proposals.entries(), n.isLearner())

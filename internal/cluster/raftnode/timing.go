@@ -33,7 +33,7 @@ const (
 
 // For links.go.
 const (
-	// greetingLimit covers a greeting and its verdict, once the connection is open.
+	// greetingLimit covers a greeting and its reply, once the connection is open.
 	greetingLimit = time.Second
 	// unreachableReminder is how often the log says why a peer cannot be reached.
 	unreachableReminder = time.Minute
@@ -47,8 +47,8 @@ const (
 
 // For listen.go.
 const (
-	// twinPatience is how long a process has to show that it lives, once another greets under its ID.
-	twinPatience = 300 * time.Millisecond
+	// twinTimeout is how long a process has to show that it lives, once another greets under its ID.
+	twinTimeout = 300 * time.Millisecond
 )
 
 // For membership.go.
@@ -90,11 +90,11 @@ const (
 	proofPause = 20 * time.Millisecond
 )
 
-// For refill.go.
+// For catchup.go.
 const (
-	// refillNudge is how long a refill waits before it sends an empty append, which
+	// catchUpNudge is how long a catch-up waits before it sends an empty append, which
 	// keeps its connection open and is rejected if earlier ones were dropped.
-	refillNudge = 250 * time.Millisecond
+	catchUpNudge = 250 * time.Millisecond
 )
 
 // For report.go.
@@ -136,7 +136,7 @@ const (
 	offerLifetime = 500 * time.Millisecond
 )
 
-// For vetting.go.
+// For greeting.go.
 const (
 	// consultInterval is how often a member greets its informants, if it has any.
 	consultInterval = time.Second

@@ -221,7 +221,7 @@ func (t *transfer) beginSwap(m *raftpb.Message) {
 // endSwap runs once the file is durable and published.
 func (t *transfer) endSwap(file *fetchedFile) {
 	n := t.node
-	n.Store.Recall(landmarksOf(t.offer))
+	n.Store.Recall(boundariesOf(t.offer))
 	*t = transfer{node: n, replaying: true}
 	file.append.Snapshot = nil
 	waiting := append([]*raftpb.Message{file.append}, n.deferred...)

@@ -22,8 +22,8 @@ type Query[T any] struct {
 	// Here does it on the leader, and There asks the next hop or a relay to. Several calls may run at once.
 	Here  func(context.Context) (T, error)
 	There func(context.Context, peer.Address) (T, error)
-	// Patience, if set, limits the search for a leader that takes the work.
-	Patience time.Duration
+	// Timeout, if set, limits the search for a leader that takes the work.
+	Timeout time.Duration
 	// Lane, if set, lets the query go through relays.
 	Lane *Lane
 	// Due, if set, is when the answer is needed. A relay is asked in time for that, though nothing seems wrong.
@@ -42,7 +42,7 @@ type answer[T any] struct {
 
 // Ask tries a query until it is answered or ctx ends. It returns ErrGRPCNoLeader only if the leader has been gone for
 // longer than an election takes: clients take that for an outage, and some rebuild their caches on it.
-func Ask[T any](ctx context.Context, c Courier, q Query[T]) (T, error) {
+func Ask[T any](ctx context.Context, c Forwarder, q Query[T]) (T, error) {
 	var a answer[T]
 	if q.Lane == nil {
 		a = q.straight(ctx, c)
@@ -57,7 +57,7 @@ func Ask[T any](ctx context.Context, c Courier, q Query[T]) (T, error) {
 
 // race always tries the straight way, and relays beside it once that seems broken. So a wrong
 // guess costs only a second call. Whichever way answers first, past the head start, is the table's way from then on.
-func (q Query[T]) race(ctx context.Context, c Courier) answer[T] {
+func (q Query[T]) race(ctx context.Context, c Forwarder) answer[T] {
 	began := q.Lane.enter()
 	defer q.Lane.leave(began)
 	ctx, cancel := context.WithCancel(ctx)
@@ -98,7 +98,7 @@ func (q Query[T]) spare() time.Duration {
 	return time.Until(q.Due) - q.Lane.Progress().Usual
 }
 
-func (q Query[T]) straight(ctx context.Context, c Courier) (a answer[T]) {
+func (q Query[T]) straight(ctx context.Context, c Forwarder) (a answer[T]) {
 	began := time.Now()
 	attempt := func(way Route, valid context.Context) (err error) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -118,7 +118,7 @@ func (q Query[T]) straight(ctx context.Context, c Courier) (a answer[T]) {
 	}
 	a.err = c.retry(ctx, attempt, transient, func() bool {
 		_, _, relayed := c.Routes.Relay()
-		return q.Patience > 0 && time.Since(began) > q.Patience && (q.Lane == nil || !relayed)
+		return q.Timeout > 0 && time.Since(began) > q.Timeout && (q.Lane == nil || !relayed)
 	})
 	return a
 }

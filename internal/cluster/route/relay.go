@@ -81,16 +81,16 @@ func (t *Table) through(ctx context.Context, relay peer.Address, call func(conte
 
 func (t *Table) prefer(relay peer.Address) { t.preferred.Store(&preference{relay, time.Now()}) }
 
-// adopt prefers a relay that has done an errand. It prolongs no preference, since an errand does not try the straight way too.
+// adopt prefers a relay that has done a request. It prolongs no preference, since a request does not try the straight way too.
 func (t *Table) adopt(relay peer.Address) {
 	if _, _, ok := t.Relay(); !ok {
 		t.prefer(relay)
 	}
 }
 
-// relayForErrand picks the preferred relay. Without one, an errand that has
+// relayForRequest picks the preferred relay. Without one, a request that has
 // found no taker for a while tries the straight way and the relays in turn.
-func (t *Table) relayForErrand(way Route, try int, waited time.Duration) (peer.Address, bool) {
+func (t *Table) relayForRequest(way Route, try int, waited time.Duration) (peer.Address, bool) {
 	if relay, _, ok := t.Relay(); ok {
 		return relay, true
 	}

@@ -34,7 +34,7 @@ type Table struct {
 
 	mu        sync.Mutex
 	current   atomic.Pointer[entry]
-	distance  atomic.Int64
+	roundTrip atomic.Int64
 	preferred atomic.Pointer[preference]
 	// relaying counts the calls that are out with relays.
 	relaying atomic.Int32
@@ -69,12 +69,12 @@ func (t *Table) LeaderlessFor() time.Duration {
 	return 0
 }
 
-// Distance returns what a read round or a commit costs from here in round trips
+// RoundTrip returns what a read round or a commit costs from here in round trips
 // alone: to the leader, and to the majority that it needs. Queues do not count.
-func (t *Table) Distance() time.Duration { return time.Duration(t.distance.Load()) }
+func (t *Table) RoundTrip() time.Duration { return time.Duration(t.roundTrip.Load()) }
 
-// SetDistance takes a new measure of the Distance.
-func (t *Table) SetDistance(d time.Duration) { t.distance.Store(int64(d)) }
+// SetRoundTrip takes a new measure of the RoundTrip.
+func (t *Table) SetRoundTrip(d time.Duration) { t.roundTrip.Store(int64(d)) }
 
 // Set replaces the route, if r differs from it.
 func (t *Table) Set(r Route) {

@@ -23,7 +23,7 @@ var errSilent = errors.New("the call gets no answer")
 
 // A rig is a follower with two relays. Each peer answers with its own address, unless it has a fault.
 type rig struct {
-	Courier
+	Forwarder
 	lane *Lane
 
 	mu     sync.Mutex
@@ -34,8 +34,8 @@ type rig struct {
 func withRig(t *testing.T, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{
-			Courier: Courier{Routes: NewTable(), Life: t.Context(), ElectionTimeout: time.Second},
-			lane:    NewLane(func() time.Duration { return patience }), faults: map[peer.Address]error{}, calls: map[peer.Address]int{},
+			Forwarder: Forwarder{Routes: NewTable(), Life: t.Context(), ElectionTimeout: time.Second},
+			lane:      NewLane(func() time.Duration { return patience }), faults: map[peer.Address]error{}, calls: map[peer.Address]int{},
 		}
 		r.Routes.Relays = func() []Relay { return []Relay{{first, true}, {second, true}} }
 		r.Routes.Set(Route{Leader: 1, Upstream: leader})
@@ -74,11 +74,11 @@ func (r *rig) call(ctx context.Context, to peer.Address) (peer.Address, error) {
 func (r *rig) ask() (peer.Address, error) {
 	ctx, cancel := context.WithTimeout(r.Life, 2*time.Second)
 	defer cancel()
-	return Ask(ctx, r.Courier, Query[peer.Address]{There: r.call, Lane: r.lane})
+	return Ask(ctx, r.Forwarder, Query[peer.Address]{There: r.call, Lane: r.lane})
 }
 
 func (r *rig) write() (by peer.Address, err error) {
-	err = r.Run(r.Life, Errand{Patience: time.Second, There: func(ctx context.Context, to peer.Address) (err error) {
+	err = r.Run(r.Life, Request{Timeout: time.Second, There: func(ctx context.Context, to peer.Address) (err error) {
 		by, err = r.call(ctx, to)
 		return err
 	}})
@@ -146,7 +146,7 @@ func TestWayThatIsOnlySlowGetsNoMoreLoad(t *testing.T) {
 		var queries sync.WaitGroup
 		for queue := time.Duration(0); queue < 10*patience; queue += time.Millisecond {
 			queries.Go(func() {
-				_, _ = Ask(r.Life, r.Courier, Query[bool]{Lane: r.lane, There: func(ctx context.Context, _ peer.Address) (bool, error) {
+				_, _ = Ask(r.Life, r.Forwarder, Query[bool]{Lane: r.lane, There: func(ctx context.Context, _ peer.Address) (bool, error) {
 					if Relayed(ctx) {
 						t.Errorf("a query took a relay past a queue of %v", queue)
 					}
@@ -177,7 +177,7 @@ func TestQueryThatIsDueTakesOneRelayInTimeAndLeavesTheRouteAlone(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		const trip, due = patience / 2, patience * 3 / 4
 		ask := func() (peer.Address, error) {
-			return Ask(r.Life, r.Courier, Query[peer.Address]{Lane: r.lane, Due: time.Now().Add(due), There: func(ctx context.Context, to peer.Address) (peer.Address, error) {
+			return Ask(r.Life, r.Forwarder, Query[peer.Address]{Lane: r.lane, Due: time.Now().Add(due), There: func(ctx context.Context, to peer.Address) (peer.Address, error) {
 				wait.Sleep(ctx, trip)
 				return r.call(ctx, to)
 			}})

@@ -35,8 +35,8 @@ type heard struct{ Boot, Counter uint64 }
 // exposes reports whether a run began with less than another had synced.
 func (h heard) exposes(boot, counter uint64) bool { return h.Boot != boot && h.Counter > counter }
 
-// Testimony opens a link. The first release sends only Boot and Counter.
-type Testimony struct {
+// CounterReport opens a link. The first release sends only Boot and Counter.
+type CounterReport struct {
 	// Boot is drawn at each start, and Counter is what the log's counter was then.
 	Boot, Counter uint64
 	// Latest is the counter now. It exposes a machine that was reverted with its memory, and so with its Boot.
@@ -68,11 +68,11 @@ func New(log *raftlog.Log, boot uint64) (*Witness, error) {
 // Boot numbers this run.
 func (w *Witness) Boot() uint64 { return w.boot }
 
-// Testify returns what to tell a peer on opening a link to it.
-func (w *Witness) Testify(to uint64) Testimony {
+// Report returns what to tell a peer on opening a link to it.
+func (w *Witness) Report(to uint64) CounterReport {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return Testimony{Boot: w.boot, Counter: w.bootCounter, Latest: w.log.Counter(), Heard: w.heard[to].Counter, HeardBoot: w.heard[to].Boot}
+	return CounterReport{Boot: w.boot, Counter: w.bootCounter, Latest: w.log.Counter(), Heard: w.heard[to].Counter, HeardBoot: w.heard[to].Boot}
 }
 
 // Record notes a counter that a peer has told in one of its runs.
@@ -85,25 +85,25 @@ func (w *Witness) Record(from, boot, counter uint64) {
 }
 
 // RolledBack reports whether a peer started with less than an earlier run of it had synced.
-func (w *Witness) RolledBack(from uint64, t Testimony) bool {
+func (w *Witness) RolledBack(from uint64, t CounterReport) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.heard[from].exposes(t.Boot, t.Counter)
 }
 
 // Fell reports whether a peer has told of more than it says that it has now. That
-// is no proof, as its testimony may have been overtaken. See Stale.
-func (w *Witness) Fell(from uint64, t Testimony) bool {
+// is no proof, as its report may have been overtaken. See Stale.
+func (w *Witness) Fell(from uint64, t CounterReport) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return t.Latest != 0 && w.heard[from].Counter > t.Latest
 }
 
 // Stale reports whether the log has grown since this replica gave t.
-func (w *Witness) Stale(t Testimony) bool { return w.log.Counter() != t.Latest }
+func (w *Witness) Stale(t CounterReport) bool { return w.log.Counter() != t.Latest }
 
 // Check returns a doubt of this disk if a peer has heard of more than it has, or than it started with.
-func (w *Witness) Check(from uint64, t Testimony) error {
+func (w *Witness) Check(from uint64, t CounterReport) error {
 	h := heard{Boot: t.HeardBoot, Counter: t.Heard}
 	if h.Counter > w.log.Counter() || h.Boot != 0 && h.exposes(w.boot, w.bootCounter) {
 		return RolledBack(from)
@@ -116,7 +116,7 @@ func RolledBack(witness uint64) error {
 	return &store.Doubt{Reason: fmt.Sprintf("peer %x has seen a later state of this disk: it was rolled back", witness)}
 }
 
-// PassedBy notes that a peer has welcomed this replica's testimony.
+// PassedBy notes that a peer has welcomed this replica's report.
 func (w *Witness) PassedBy(id uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

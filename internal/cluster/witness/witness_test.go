@@ -44,12 +44,12 @@ func (d *diskRuns) crash() {
 
 func TestNothingThatADiskToldCastsDoubtOnIt(t *testing.T) {
 	d, random := newDiskRuns(t), rand.New(rand.NewPCG(1, 2))
-	var told []Testimony
+	var told []CounterReport
 	for range 60 {
 		w := d.start()
 		for range random.IntN(7) {
 			d.count(random.IntN(2))
-			told = append(told, Testimony{Heard: d.Log.Counter(), HeardBoot: w.boot})
+			told = append(told, CounterReport{Heard: d.Log.Counter(), HeardBoot: w.boot})
 			for _, heard := range told {
 				storetest.Must(t, w.Check(2, heard))
 			}
@@ -77,9 +77,9 @@ func TestADiskThatStartedWithLessThanAPeerHadHeardIsDoubted(t *testing.T) {
 		w.log.Append(nil, hard)
 		storetest.Must(t, w.log.Sync())
 	}
-	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot}))
-	storetest.Must(t, w.Check(2, Testimony{Heard: w.bootCounter, HeardBoot: w.boot + 1}))
-	if err := w.Check(2, Testimony{Heard: w.bootCounter + 1, HeardBoot: w.boot + 1}); !store.Doubted(err) {
+	storetest.Must(t, w.Check(2, CounterReport{Heard: w.bootCounter + 1, HeardBoot: w.boot}))
+	storetest.Must(t, w.Check(2, CounterReport{Heard: w.bootCounter, HeardBoot: w.boot + 1}))
+	if err := w.Check(2, CounterReport{Heard: w.bootCounter + 1, HeardBoot: w.boot + 1}); !store.Doubted(err) {
 		t.Errorf("got %v, want doubt", err)
 	}
 }

@@ -142,7 +142,7 @@ func (k *baseKeeper) awaitChanges(ctx context.Context, base file) error {
 			return ctx.Err()
 		case k.saved.Load() != saved:
 			saved, moved = k.saved.Load(), time.Now()
-		case time.Since(moved) > changesPatience:
+		case time.Since(moved) > changesTimeout:
 			return errors.New("the changes before the base have not been written")
 		}
 	}

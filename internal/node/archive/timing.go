@@ -7,8 +7,8 @@ const (
 	// The directory is looked through every reviewInterval, and sooner after a failure.
 	reviewInterval = time.Minute
 	failurePause   = 5 * time.Second
-	// changesPatience is how long a finished base waits for each file of the changes before it.
-	changesPatience = 5 * closeInterval
+	// changesTimeout is how long a finished base waits for each file of the changes before it.
+	changesTimeout = 5 * closeInterval
 )
 
 // For head.go.

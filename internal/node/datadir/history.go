@@ -88,20 +88,20 @@ func (d Disk) withLog(h epoch.History) (epoch.History, error) {
 		return h, err
 	}
 	h.Committed = outline.Committed.Index
-	logged, err := raftlog.Landmarks(d.Log())
-	return h.Recall(asLandmarks(logged)), err
+	logged, err := raftlog.TermBoundaries(d.Log())
+	return h.Recall(asBoundaries(logged)), err
 }
 
-func asLandmarks(positions []raftlog.Position) (landmarks []epoch.Landmark) {
+func asBoundaries(positions []raftlog.Position) (boundaries []epoch.TermBoundary) {
 	for _, p := range positions {
-		landmarks = append(landmarks, epoch.Landmark(p))
+		boundaries = append(boundaries, epoch.TermBoundary(p))
 	}
-	return landmarks
+	return boundaries
 }
 
 // outlined returns the history of a disk that the third release has accepted.
 func outlined(o raftlog.Outline) epoch.History {
-	h := epoch.Entry(o.Committed.Index, o.Committed.Term, 0).Recall(asLandmarks(o.Landmarks))
+	h := epoch.Entry(o.Committed.Index, o.Committed.Term, 0).Recall(asBoundaries(o.Landmarks))
 	for _, end := range o.Ends {
 		if end.Term != h.Newest().Term {
 			h = h.Open(epoch.Epoch{First: h.Last + 1, Term: end.Term})

@@ -68,7 +68,7 @@ type Identity struct {
 	// Cleared is the index of the last dispute that the state is known to have come through.
 	Cleared uint64 `json:",omitempty"`
 	// Landmarks are where the terms from before the fourth version ended and began.
-	Landmarks []epoch.Landmark `json:",omitempty"`
+	Landmarks []epoch.TermBoundary `json:",omitempty"`
 	// Accepted is the history that an accepted disk had, as its file has since got entries that may never have been committed.
 	Accepted epoch.History `json:",omitzero"`
 	// Version is the highest that the cluster is known to have reached.

@@ -22,7 +22,7 @@ type history struct {
 	digests  epoch.Digests
 	anchored bool
 
-	// unsaved is set when the identity may lack landmarks that the log no longer has.
+	// unsaved is set when the identity may lack term boundaries that the log no longer has.
 	unsaved, saving atomic.Bool
 	saves           sync.WaitGroup
 }
@@ -93,22 +93,22 @@ func (s *Store) Append(entries []*raftpb.Entry, hard *raftpb.HardState) {
 	})
 }
 
-// Recall takes the landmarks that came with the offer of a file which has been swapped in.
-func (s *Store) Recall(landmarks []epoch.Landmark) {
-	s.history.update(func(h epoch.History) epoch.History { return h.Recall(landmarks) })
+// Recall takes the term boundaries that came with the offer of a file which has been swapped in.
+func (s *Store) Recall(boundaries []epoch.TermBoundary) {
+	s.history.update(func(h epoch.History) epoch.History { return h.Recall(boundaries) })
 	s.history.unsaved.Store(true)
-	s.saveLandmarks()
+	s.saveBoundaries()
 }
 
 // restartHistory takes that of a file. Its last entry is the last of the log, or of the part of the log that is yet to be added.
-func (s *Store) restartHistory(file backend.Reader, logged []epoch.Landmark, digests epoch.Digests) error {
+func (s *Store) restartHistory(file backend.Reader, logged []epoch.TermBoundary, digests epoch.Digests) error {
 	own, err := state.Epochs(file)
 	s.history.restart(own.Recall(logged).Recall(s.Identity().Landmarks), digests)
 	return err
 }
 
 // loadHistory reads the history from the file and the log, which continues from that.
-func (s *Store) loadHistory(logged []epoch.Landmark) error {
+func (s *Store) loadHistory(logged []epoch.TermBoundary) error {
 	view := s.Backend.Pin()
 	defer view.Release()
 	digests, err := s.loggedDigests()
@@ -174,17 +174,17 @@ func (s *Store) loggedTerms() epoch.History {
 	return h
 }
 
-// loggedLandmarks returns those of the log's committed entries, among which are all up to the file's last if the log has that.
-func (s *Store) loggedLandmarks(file backend.Mark) []epoch.Landmark {
+// loggedBoundaries returns those of the log's committed entries, among which are all up to the file's last if the log has that.
+func (s *Store) loggedBoundaries(file backend.Mark) []epoch.TermBoundary {
 	h := s.loggedTerms()
 	if h.At(file.Index).Term == file.Term {
 		h.Committed = max(h.Committed, file.Index)
 	}
-	return slices.Insert(h.Landmarks(), 0, epoch.Landmark{Index: h.Epochs[0].First, Term: h.Epochs[0].Term})
+	return slices.Insert(h.TermBoundaries(), 0, epoch.TermBoundary{Index: h.Epochs[0].First, Term: h.Epochs[0].Term})
 }
 
-// saveLandmarks does not block. Trimming does not wait for it, since a full disk may need the room first.
-func (s *Store) saveLandmarks() {
+// saveBoundaries does not block. Trimming does not wait for it, since a full disk may need the room first.
+func (s *Store) saveBoundaries() {
 	h := &s.history
 	if !h.unsaved.Load() || h.saving.Swap(true) {
 		return
@@ -192,7 +192,7 @@ func (s *Store) saveLandmarks() {
 	h.unsaved.Store(false)
 	h.saves.Go(func() {
 		defer h.saving.Store(false)
-		known, saved := s.History().Landmarks(), s.Identity()
+		known, saved := s.History().TermBoundaries(), s.Identity()
 		if s.Applier.Applied() == 0 || slices.Equal(known, saved.Landmarks) && saved.Admitted.Last == 0 {
 			return
 		}

@@ -26,19 +26,19 @@ func TestLandmarksOutlastTheLog(t *testing.T) {
 	d.Append(nil, &raftpb.HardState{Term: new(uint64(5)), Commit: new(uint64(30))})
 	must(t, d.Log.Sync())
 	const want = "[{1 1} {2 2} {9 2} {10 4}]"
-	storetest.Equal(t, "landmarks in the log", fmt.Sprint(d.History().Landmarks()), want)
+	storetest.Equal(t, "landmarks in the log", fmt.Sprint(d.History().TermBoundaries()), want)
 
 	enqueuePuts(d, 2, 9, 2, nil)
 	<-enqueuePuts(d, 10, 30, 4, nil)
 	must(t, d.Backend.Flush(t.Context()))
 	d.Trim(30, store.NoHold)
 	storetest.Equal(t, "first index", d.FirstIndex(), 29)
-	storetest.Equal(t, "landmarks after trimming", fmt.Sprint(d.History().Landmarks()), want)
+	storetest.Equal(t, "landmarks after trimming", fmt.Sprint(d.History().TermBoundaries()), want)
 
 	d, err := reopen(t, d)
 	must(t, err)
 	storetest.Equal(t, "saved landmarks", fmt.Sprint(d.Identity().Landmarks), want)
-	storetest.Equal(t, "landmarks after a restart", fmt.Sprint(d.History().Landmarks()), want)
+	storetest.Equal(t, "landmarks after a restart", fmt.Sprint(d.History().TermBoundaries()), want)
 }
 
 // lead commits and applies a leader's first entry.

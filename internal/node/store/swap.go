@@ -102,7 +102,7 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 	if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 		return fmt.Errorf("reset the log to index %d: %w", mark.Index, err)
 	}
-	if err := s.restartHistory(file.View(), s.History().Landmarks(), epoch.DigestAt(mark.Index, 0)); err != nil {
+	if err := s.restartHistory(file.View(), s.History().TermBoundaries(), epoch.DigestAt(mark.Index, 0)); err != nil {
 		return err
 	}
 	return s.Applier.Install(ctx, file, nil)
@@ -133,7 +133,7 @@ func (s *Store) Overtake(ctx context.Context, file *backend.Staged, origin uint6
 // log that disagrees.
 func (s *Store) AlignLog() error {
 	mark := s.Backend.Flushed()
-	logged := s.loggedLandmarks(mark)
+	logged := s.loggedBoundaries(mark)
 	// A read replica's log has only committed entries. One that was a member may have others.
 	unsure := s.Identity().WasMember && s.LastIndex() > max(s.Log.HardState().GetCommit(), mark.Index)
 	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term || unsure {

@@ -68,7 +68,7 @@ func (s *Store) Trim(applied, hold uint64) {
 		s.history.trim(upTo)
 		s.Log.Trim(upTo)
 	}
-	s.saveLandmarks()
+	s.saveBoundaries()
 }
 
 func (s *Store) measureLog(hold uint64) {

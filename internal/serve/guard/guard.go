@@ -127,7 +127,7 @@ func (g *Guard) study(c state.Credential, req proto.Message) finding {
 	defer view.Release()
 	found := g.examine(view, c, req)
 	if found.suspect {
-		if rights, err := auth.RightsOf(view, c); err == nil {
+		if rights, err := auth.PermissionsOf(view, c); err == nil {
 			found.user, found.root = rights.Holder()
 		}
 	}

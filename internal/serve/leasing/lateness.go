@@ -14,7 +14,7 @@ type lateness struct {
 
 // watch reports a renewal that is slow to end, for other reasons than distance.
 func (l lateness) watch() (ended func()) {
-	return l.health.TimeRenewal(lateRenewal + l.routes.Distance())
+	return l.health.TimeRenewal(lateRenewal + l.routes.RoundTrip())
 }
 
 // slowdown is above 1 only while a holder would do no better at another replica.

@@ -51,7 +51,7 @@ func (r *Renewals) commit(ctx context.Context, all []state.KeepAlive, due time.T
 		r.leader.KeepRelayOpen()
 	}
 	command := state.KeepAlives(all)
-	return route.Ask(ctx, r.leader.Courier, route.Query[state.Result]{
+	return route.Ask(ctx, r.leader.Forwarder, route.Query[state.Result]{
 		Lane: r.leader.Renewals, Due: due, Work: lease.WorkOf(len(all)),
 		Here: func(ctx context.Context) (state.Result, error) {
 			result := r.migration.Renew(ctx, all, func() state.Result { return r.forecaster.renew(ctx, all) })

@@ -25,7 +25,7 @@ func (r *Renewals) ServeIDs(ctx context.Context, body []byte) ([]byte, error) {
 	} else if size < len(body) {
 		warrant = state.AuthOff
 	}
-	result, err := route.Ask(ctx, r.leader.Courier, route.Query[state.Result]{
+	result, err := route.Ask(ctx, r.leader.Forwarder, route.Query[state.Result]{
 		Here: func(ctx context.Context) (state.Result, error) {
 			result := r.writes.Commit(ctx, state.Renew(warrant, ids))
 			return result, result.Err

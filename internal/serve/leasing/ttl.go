@@ -44,9 +44,9 @@ func (t *TTLs) timeToLive(ctx context.Context, c state.Credential, req *pb.Lease
 	if err != nil {
 		return state.Result{Err: err}
 	}
-	result, err = route.Ask(ctx, t.leader.Courier, route.Query[state.Result]{
-		Lane:     t.leader.Reads,
-		Patience: leaderTimeout,
+	result, err = route.Ask(ctx, t.leader.Forwarder, route.Query[state.Result]{
+		Lane:    t.leader.Reads,
+		Timeout: leaderTimeout,
 		Here: func(ctx context.Context) (result state.Result, _ error) {
 			round := t.reads.AwaitRound(batch.Prompt)
 			if !round.Here {

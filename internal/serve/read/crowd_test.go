@@ -24,7 +24,7 @@ type mute struct {
 	reads atomic.Int64
 }
 
-func (*mute) Distance() time.Duration { return 0 }
+func (*mute) RoundTrip() time.Duration { return 0 }
 
 func (m *mute) ReadIndex(ctx context.Context, reads int, _ batch.Pace) (uint64, error) {
 	m.reads.Add(int64(reads))

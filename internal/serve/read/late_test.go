@@ -34,7 +34,7 @@ func (farAhead) ReadIndexThrough(context.Context, peer.Address) (uint64, error) 
 
 func (farAhead) Helper(uint64, int) (peer.Address, bool) { return peer.Address{}, false }
 func (farAhead) Following() bool                         { return false }
-func (farAhead) Distance() time.Duration                 { return 0 }
+func (farAhead) RoundTrip() time.Duration                { return 0 }
 
 func TestTheWaitInASocketCountsAgainstAReadsLimit(t *testing.T) {
 	for _, waited := range []time.Duration{0, localLimit, 150 * time.Millisecond, 280 * time.Millisecond} {
@@ -90,7 +90,7 @@ type silentLeader struct {
 	distance time.Duration
 }
 
-func (s silentLeader) Distance() time.Duration { return s.distance }
+func (s silentLeader) RoundTrip() time.Duration { return s.distance }
 
 func (silentLeader) ReadIndex(ctx context.Context, _ int, _ batch.Pace) (uint64, error) {
 	<-ctx.Done()

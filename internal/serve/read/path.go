@@ -155,9 +155,9 @@ func (r *Reader) offerPatiently(ctx context.Context, j job, index uint64, helper
 	return offerOnce(ctx, j, index, helper)
 }
 
-func (r *Reader) patience() peer.Patience {
-	l := limitsAt(r.upstream.Distance())
-	return peer.Patience{Short: l.hop, Long: l.answer}
+func (r *Reader) patience() peer.SilenceLimits {
+	l := limitsAt(r.upstream.RoundTrip())
+	return peer.SilenceLimits{Short: l.hop, Long: l.answer}
 }
 
 // hedge asks the next helper whenever one goes silent, gives none of them up, and takes the first answer.

@@ -58,8 +58,8 @@ type Upstream interface {
 	Helper(turn uint64, hop int) (peer.Address, bool)
 	// Following reports whether entries arrive here about as soon as they are committed.
 	Following() bool
-	// Distance is what one read index costs in round trips alone.
-	Distance() time.Duration
+	// RoundTrip is what one read index costs in round trips alone.
+	RoundTrip() time.Duration
 }
 
 // Load is the replica's guard against overload, which reads both inform and obey.

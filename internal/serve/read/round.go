@@ -137,7 +137,7 @@ func (r *Reader) answerWaiters(round Round, waiters []waiter) {
 }
 
 func (r *Reader) findIndex(reads int, info batch.Info, waited time.Duration) Round {
-	round, distance := Round{opened: info.Opened, limits: limitsAt(0)}, r.upstream.Distance()
+	round, distance := Round{opened: info.Opened, limits: limitsAt(0)}, r.upstream.RoundTrip()
 	if r.load.Congested() {
 		r.congestedAt.Store(new(round.opened))
 	}

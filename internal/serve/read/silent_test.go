@@ -96,8 +96,8 @@ func (*pipedCluster) ReadIndexThrough(context.Context, peer.Address) (uint64, er
 	return 0, ErrBehind
 }
 
-func (*pipedCluster) Following() bool           { return false }
-func (c *pipedCluster) Distance() time.Duration { return c.trip }
+func (*pipedCluster) Following() bool            { return false }
+func (c *pipedCluster) RoundTrip() time.Duration { return c.trip }
 
 // pipedSockets connect to helpers by their addresses.
 type pipedSockets struct {

@@ -42,7 +42,7 @@ func (s *Source) tryShortcut(ctx context.Context, reads int, pace batch.Pace) (u
 	if way.Voter.URL == "" || reads < shortcutReads || s.Store.Partial() { // only its upstream can send a partial replica the index as a milestone
 		return 0, false
 	}
-	limit := max(shortcutLimit, s.Distance())
+	limit := max(shortcutLimit, s.RoundTrip())
 	if deadline, _ := ctx.Deadline(); time.Until(deadline) < limit || !s.shortcut.take(time.Now()) {
 		return 0, false
 	}

@@ -91,9 +91,9 @@ func (s *Source) Committed(ctx context.Context, reads int, pace batch.Pace) (uin
 		return s.ask(ctx, to, way.UpstreamRun, s.Leader.Header(pace))
 	}}
 	if s.Verdict().ForCall(health.ReadIndex) == health.Redirect {
-		query.Patience = cutOffTimeout
+		query.Timeout = cutOffTimeout
 	}
-	return route.Ask(ctx, s.Leader.Courier, query)
+	return route.Ask(ctx, s.Leader.Forwarder, query)
 }
 
 // ask is refused by any other run of that replica, unless run is zero.
@@ -137,4 +137,4 @@ func (s *Source) Following() bool {
 	return s.Health.Following()
 }
 
-func (s *Source) Distance() time.Duration { return s.Routes.Distance() }
+func (s *Source) RoundTrip() time.Duration { return s.Routes.RoundTrip() }

@@ -35,7 +35,7 @@ type stretch struct {
 // A reading is one encoded excerpt, or the reason why there is none.
 type reading struct {
 	excerpt    []byte
-	size       int // before packing
+	size       int // before compressing
 	from, next int64
 	err        error
 }
@@ -90,8 +90,8 @@ func (b *backlog) read(from, end int64, most int) (r reading) {
 	want := b.want
 	r.from, want.From = from, from
 	r.excerpt, r.next, r.err = appendExcerpt(peer.Borrow(excerptBytes), b.view, want, end, most)
-	if r.size = len(r.excerpt); want.packs != nil && r.size >= peer.LeastPacked && r.size <= largeExcerpt && want.packs(r.size) {
-		r.excerpt = pack(r.excerpt)
+	if r.size = len(r.excerpt); want.compresses != nil && r.size >= peer.LeastCompressed && r.size <= largeExcerpt && want.compresses(r.size) {
+		r.excerpt = compressExcerpt(r.excerpt)
 	}
 	return r
 }

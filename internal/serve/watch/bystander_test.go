@@ -168,7 +168,7 @@ func TestLargeCohortsThatMeetHearEachEventOnce(t *testing.T) {
 		for i := range 2 * each {
 			create := own(i % each)
 			create.StartRevision = int64(3 + i/each)
-			late.create(verdict{}, create)
+			late.create(permit{}, create)
 		}
 		for f.hub.catchUp() {
 		}

@@ -20,7 +20,7 @@ type holders map[string]*holder
 func (h *Hub) checkCap(c state.Credential, w *watcher) error {
 	view := h.opts.Pin()
 	defer view.Release()
-	rights, err := auth.RightsOf(view, c)
+	rights, err := auth.PermissionsOf(view, c)
 	if err != nil {
 		return nil //nolint:nilerr // authorize decides what that means
 	}

@@ -41,7 +41,7 @@ func (h *Hub) cohortsOf(w *watcher) *cohorts {
 	return &h.late
 }
 
-// stall takes a watcher out of its cohort, to wait at a revision: for room in its outbox, or for its rights to be checked.
+// stall takes a watcher out of its cohort, to wait at a revision: for room in its outbox, or for its permissions to be checked.
 func (h *Hub) stall(w *watcher, next int64) {
 	h.cohortsOf(w).remove(w)
 	if w.next = next; w.stream.stalled == nil {

@@ -27,7 +27,7 @@ func TestWatchersSpreadOverHistoryDoNotEachReadIt(t *testing.T) {
 	s := newCrowdSink().join(f, 1, 1, hotKey)[0]
 	f.hub.await(func() {
 		for start := int64(2); start < f.Revision(); start += 2 * leastPassEvents {
-			s.create(verdict{}, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: start})
+			s.create(permit{}, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: start})
 		}
 	})
 	f.awaitSent([]*Stream{s})

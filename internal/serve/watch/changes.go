@@ -31,7 +31,7 @@ func authRevision(r backend.Reader) uint64 {
 	return 0
 }
 
-// A changeLog remembers whose rights may have narrowed lately, so that a
+// A changeLog remembers whose permissions may have narrowed lately, so that a
 // replica which borrows events need not have all its watchers checked again.
 type changeLog struct {
 	mu sync.Mutex

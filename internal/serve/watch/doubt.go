@@ -8,7 +8,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// The peer that lends events may have rights that the file lacks. It then names the
+// The peer that lends events may have permissions that the file lacks. It then names the
 // users and roles that have changed, and their streams are doubted: they hear nothing until
 // that peer, or a file that has caught up, has checked them. All other streams go on.
 
@@ -24,8 +24,8 @@ type checkpoint struct{ AuthRevision, Index uint64 }
 
 func checkpointOf(r backend.Reader) checkpoint { return checkpoint{authRevision(r), r.Mark().Index} }
 
-// A claim is all that one stream watches, and as whom.
-type claim struct {
+// watchedRanges is all that one stream watches, and as whom.
+type watchedRanges struct {
 	Rights auth.Summary
 	Ranges []keyRange
 
@@ -36,22 +36,22 @@ type claim struct {
 // A keyRange is in etcd's notation.
 type keyRange struct{ Key, End []byte }
 
-// A ruling is what a lender says of rights, in the state that its events then come from.
+// A ruling is what a lender says of permissions, in the state that its events then come from.
 type ruling struct {
 	At       checkpoint
 	Changed  []auth.Subject // since the borrower's checkpoint
 	Findings []finding      // one for each claim
 }
 
-// A finding has the rights of a claim, or the status that denies it.
+// A finding has the permissions of a claim, or the status that denies it.
 type finding struct {
 	Rights auth.Summary
 	Code   codes.Code
 	Reason string
 }
 
-func (c claim) check(r backend.Reader) finding {
-	rights, err := auth.RightsOf(r, c.Rights.Rights().Lasting)
+func (c watchedRanges) check(r backend.Reader) finding {
+	rights, err := auth.PermissionsOf(r, c.Rights.Permissions().Lasting)
 	for i := 0; err == nil && i < len(c.Ranges); i++ {
 		err = rights.MayRead(c.Ranges[i].Key, c.Ranges[i].End)
 	}
@@ -79,7 +79,7 @@ func (s *Stream) doubted() bool {
 }
 
 // decide acts on a check of a whole stream in the state at index, which is no older than the hub's checkpoint.
-func (h *Hub) decide(s *Stream, index uint64, rights auth.Rights, denial error) {
+func (h *Hub) decide(s *Stream, index uint64, rights auth.Permissions, denial error) {
 	switch {
 	case denial == nil:
 		if h.dependents.set(s, rights); s.doubted() {
@@ -89,7 +89,7 @@ func (h *Hub) decide(s *Stream, index uint64, rights auth.Rights, denial error) 
 	case index < s.grantedBy: // that state is older than the one that allowed a watcher
 		h.doubt(s)
 	default:
-		s.loseRights(denial)
+		s.losePermissions(denial)
 	}
 }
 
@@ -113,10 +113,10 @@ func (h *Hub) settleDoubts() {
 }
 
 // claims lists doubted streams for a peer to check.
-func (h *Hub) claims() (claims []claim) {
+func (h *Hub) claims() (claims []watchedRanges) {
 	ranges := 0
 	for s := range h.doubted {
-		c := claim{Rights: s.rights.Summary(), stream: s, creates: s.creates}
+		c := watchedRanges{Rights: s.rights.Summary(), stream: s, creates: s.creates}
 		for _, w := range s.watchers {
 			c.Ranges = append(c.Ranges, w.keyRange())
 		}
@@ -129,7 +129,7 @@ func (h *Hub) claims() (claims []claim) {
 }
 
 // accept takes a ruling, before any of the events that come with it.
-func (h *Hub) accept(claims []claim, r ruling) {
+func (h *Hub) accept(claims []watchedRanges, r ruling) {
 	if r.At.AuthRevision != h.checked.AuthRevision {
 		if r.At.Index <= h.checked.Index {
 			return // so its events are older than what every stream was checked against
@@ -141,7 +141,7 @@ func (h *Hub) accept(claims []claim, r ruling) {
 	}
 	for i, f := range r.Findings {
 		if c := claims[i]; c.stream.doubted() && c.stream.creates == c.creates {
-			h.decide(c.stream, r.At.Index, f.Rights.Rights(), status.Error(f.Code, f.Reason))
+			h.decide(c.stream, r.At.Index, f.Rights.Permissions(), status.Error(f.Code, f.Reason))
 		}
 	}
 }

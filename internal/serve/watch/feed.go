@@ -120,7 +120,7 @@ func (r run) size() int {
 }
 
 // pack makes a parcel of the runs in [first, past).
-func (f *feed) pack(first, past int, l *ledger) *parcel {
+func (f *feed) compressExcerpt(first, past int, l *ledger) *parcel {
 	p := &parcel{first: first, past: past, ledger: l}
 	p.runs, p.chunks = p.oneRun[:0], p.oneChunk[:0]
 	var last *chunk

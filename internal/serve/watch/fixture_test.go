@@ -96,7 +96,7 @@ func (f *fixture) index() uint64 {
 func (f *fixture) mayRead(_ context.Context, c state.Credential, key, end []byte, _ bool) error {
 	view := f.Pin()
 	defer view.Release()
-	rights, err := auth.RightsOf(view, c)
+	rights, err := auth.PermissionsOf(view, c)
 	if err != nil {
 		return err
 	}

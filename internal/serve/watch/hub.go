@@ -322,7 +322,7 @@ func (h *Hub) dismiss(s *Stream) {
 	}
 	delete(h.streams, s)
 	delete(h.doubted, s)
-	h.dependents.set(s, auth.Rights{})
+	h.dependents.set(s, auth.Permissions{})
 	h.listening.Store(len(h.streams) > 0)
 	h.metrics.streams.Set(float64(len(h.streams)))
 }

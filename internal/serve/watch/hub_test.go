@@ -151,8 +151,8 @@ func TestPassEndsWhenItsWatchersAreFullThoughOthersLieAhead(t *testing.T) {
 	f.connect(nobody).watch(key("quiet")) // so that the hub has a head
 	f.hub.await(func() {
 		full, ahead := f.connect(nobody), f.connect(nobody)
-		full.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
-		ahead.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
+		full.create(permit{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 2})
+		ahead.create(permit{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("b"), StartRevision: 5})
 		if f.hub.catchUp(); !ahead.watchers[0].behind() {
 			t.Error("the pass read on through revisions that no watcher could take")
 		}
@@ -176,7 +176,7 @@ func TestNewcomersDoNotKeepAReplayWaitingForEver(t *testing.T) {
 				t.Error("the first replay got no further")
 				return
 			}
-			c.create(verdict{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
+			c.create(permit{credential: nobody}, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
 			f.hub.catchUp()
 			if newcomer := c.watchers[int64(passes+1)]; passes > 0 {
 				f.hub.remove(newcomer)

@@ -32,7 +32,7 @@ type Want struct {
 	// AuthRevision names the permissions that the hub's watchers were checked against.
 	AuthRevision uint64
 
-	packs func(size int) bool // the lender's own; nil for none
+	compresses func(size int) bool // the lender's own; nil for none
 }
 
 var (
@@ -113,8 +113,8 @@ func (h *Hub) Lend(line Line, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	if packing, ok := line.(PackingLine); ok && asked.Unpacks {
-		asked.Want.packs = packing.Packs
+	if compressing, ok := line.(CompressingLine); ok && asked.Unpacks {
+		asked.Want.compresses = compressing.Compresses
 	}
 	frames := [][]byte{head}
 	return eachExcerpt(view, asked.Want, func(excerpt []byte) error {

@@ -23,8 +23,8 @@ var (
 // A request starts a stream of excerpts.
 type request struct {
 	Want   Want
-	Claims []claim
-	// Unpacks says that excerpts may come packed. The third release neither sets it nor heeds it.
+	Claims []watchedRanges
+	// Unpacks says that excerpts may come compressed. The third release neither sets it nor heeds it.
 	Unpacks bool
 }
 
@@ -54,7 +54,7 @@ func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) b
 		if frame, err = line.ReadFrame(); err != nil {
 			return err
 		}
-		if frame, err = unpack(frame); err != nil {
+		if frame, err = decompressExcerpt(frame); err != nil {
 			return err
 		}
 		x, err := parseExcerpt(frame, want)

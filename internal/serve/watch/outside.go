@@ -2,7 +2,7 @@ package watch
 
 // A partial file has no events for a watcher that reaches outside its prefixes. Such watchers have cohorts of their
 // own, which are served only from excerpts that the upstream has filtered for them (lendoutside.go).
-// None passes the head, so their rights are checked as any other's are.
+// None passes the head, so their permissions are checked as any other's are.
 
 import (
 	"context"
@@ -126,7 +126,7 @@ func (h *Hub) fetchOutside(ctx context.Context, ask AskOutside, want outsideWant
 }
 
 func (h *Hub) awaitHead(ctx context.Context, revision int64) {
-	ctx, cancel := context.WithTimeout(ctx, headPatience)
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
 	for head := int64(0); ctx.Err() == nil; {
 		if h.await(func() { head = h.outsideLimit() }); head >= revision {

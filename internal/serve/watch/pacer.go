@@ -32,7 +32,7 @@ func (p *pacer) holds() bool {
 		return false
 	}
 	if p.until.IsZero() {
-		p.most, p.until = max(len(p.fed)/fillingShare, leastFilling)-1, time.Now().Add(pacerPatience)
+		p.most, p.until = max(len(p.fed)/fillingShare, leastFilling)-1, time.Now().Add(pacerTimeout)
 	}
 	p.fed = slices.DeleteFunc(p.fed, func(s *Stream) bool {
 		filling := s.out.filling()

@@ -47,7 +47,7 @@ func TestCrowdThatStopsReadingHoldsABacklogUpOnce(t *testing.T) {
 	inWorld(t, func(w *world) {
 		_, _, quiet, last := w.crowdWithBacklog()
 		began := time.Now()
-		if quiet.expect(last); time.Since(began) >= lagCheckInterval+watchLag+2*pacerPatience { // by synctest's clock
+		if quiet.expect(last); time.Since(began) >= lagCheckInterval+watchLag+2*pacerTimeout { // by synctest's clock
 			w.t.Errorf("the other watcher waited for %v", time.Since(began))
 		}
 	})
@@ -71,7 +71,7 @@ func TestClientsThatStopReadingHoldUpNoReplayWhileAPeerLendsNewEvents(t *testing
 		write()
 		late := w.connect(nobody)
 		late.watch(&pb.WatchCreateRequest{Key: []byte("old"), StartRevision: old})
-		for began := time.Now(); time.Since(began) < 3*pacerPatience; { // by synctest's clock
+		for began := time.Now(); time.Since(began) < 3*pacerTimeout; { // by synctest's clock
 			write()
 		}
 		if behind := w.hub.behind.Load(); behind > 0 {

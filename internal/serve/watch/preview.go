@@ -15,7 +15,7 @@ const (
 // ahead of its cohort. Every preview starts from the head, so any watcher may be left out of one.
 type preview struct{ notBefore time.Time }
 
-// give must not be called while the hub has taken batches that it has yet to offer, since those may change rights.
+// give must not be called while the hub has taken batches that it has yet to offer, since those may change permissions.
 func (p *preview) give(h *Hub) {
 	began := time.Now()
 	if began.Before(p.notBefore) {

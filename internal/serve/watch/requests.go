@@ -19,18 +19,18 @@ type bundle struct {
 
 type judgedRequest struct {
 	*pb.WatchRequest
-	verdict
+	permit
 }
 
 // Handle takes one request. Until ctx ends, it blocks while the client is not
-// reading its responses, and while a new watcher's rights cannot be established.
+// reading its responses, and while a new watcher's permissions cannot be established.
 func (s *Stream) Handle(ctx context.Context, request *pb.WatchRequest) {
 	if !s.out.admitRequest(ctx) {
 		return
 	}
 	r := judgedRequest{WatchRequest: request}
 	if create := request.GetCreateRequest(); create != nil {
-		r.verdict = s.judge(ctx, create)
+		r.permit = s.judge(ctx, create)
 	}
 	if s.bundle != nil && s.bundle.join(r) {
 		return
@@ -66,7 +66,7 @@ func (s *Stream) answer(requests []judgedRequest) {
 		switch {
 		case s.leaving || s.out.closed.Load():
 		case r.GetCreateRequest() != nil:
-			s.create(r.verdict, r.GetCreateRequest())
+			s.create(r.permit, r.GetCreateRequest())
 		case r.GetCancelRequest() != nil:
 			if w := s.watchers[r.GetCancelRequest().WatchId]; w != nil {
 				w.cancel(newResponse(w.id, s.hub.head()))

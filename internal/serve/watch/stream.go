@@ -43,12 +43,12 @@ type Stream struct {
 
 	// Owned by the hub's goroutine.
 	watchers  map[int64]*watcher
-	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of rights
+	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of permissions
 	portion   portion
-	fed, slow bool        // the pacer may wait for it; and has done so in vain
-	replies   *messages   // to the bundle that is being answered
-	rights    auth.Rights // as last checked; zero until a create has shown a valid credential
-	grantedBy uint64      // a log index whose state allowed the newest watcher
+	fed, slow bool             // the pacer may wait for it; and has done so in vain
+	replies   *messages        // to the bundle that is being answered
+	rights    auth.Permissions // as last checked; zero until a create has shown a valid credential
+	grantedBy uint64           // a log index whose state allowed the newest watcher
 	creates   int
 	nextID    int64
 	leaving   bool // it is about to end, and takes no more requests
@@ -104,7 +104,7 @@ func (s *Stream) reply(response *pb.WatchResponse) {
 	s.push(message{rare: &rarity{control: response}})
 }
 
-func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
+func (s *Stream) create(judged permit, request *pb.WatchCreateRequest) {
 	now := max(s.hub.opts.Revision(), s.hub.head())
 	response := newResponse(noWatchID, now)
 	response.Created = true
@@ -115,7 +115,7 @@ func (s *Stream) create(judged verdict, request *pb.WatchCreateRequest) {
 	}
 	sure, err := s.authorize(judged, w)
 	if err != nil { // the file has moved on since the verdict
-		s.loseRights(err)
+		s.losePermissions(err)
 		return
 	}
 	if w.id == 0 {
@@ -160,7 +160,7 @@ func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher 
 	return w
 }
 
-func (s *Stream) mayCreate(judged verdict, w *watcher) error {
+func (s *Stream) mayCreate(judged permit, w *watcher) error {
 	if w.next < 0 {
 		return rpctypes.ErrCompacted
 	}

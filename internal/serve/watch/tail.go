@@ -125,7 +125,7 @@ func (ts *tails) read(t *tail, closed *atomic.Bool, send func(piece []byte, more
 // awaitRoom returns the way to give the room back, or nil once closed is set.
 func (ts *tails) awaitRoom(claim *memory.Claim, bytes int, closed *atomic.Bool) (release func()) {
 	for !closed.Load() {
-		ctx, cancel := context.WithTimeout(context.Background(), roomPatience)
+		ctx, cancel := context.WithTimeout(context.Background(), roomTimeout)
 		err := claim.Await(ctx, int64(bytes))
 		if cancel(); err == nil {
 			return claim.Release

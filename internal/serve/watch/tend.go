@@ -193,7 +193,7 @@ func (t *tender) newReprieve() reprieve {
 		if revision != stuckAt {
 			stuckAt, stuckFor = revision, startStopwatch()
 		}
-		return t.hub.opts.Ready() && !t.cluster.Transferring() && stuckFor.read() < logPatience
+		return t.hub.opts.Ready() && !t.cluster.Transferring() && stuckFor.read() < logTimeout
 	}
 }
 

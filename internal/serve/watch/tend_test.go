@@ -75,7 +75,7 @@ func TestWatcherThatOnlyTheLogCanServe(t *testing.T) {
 				w.Do(put("a", "1"), put("a", "2"), put("a", "3"), &pb.CompactionRequest{Revision: 4})
 				w.level(w.helpers[:]...)
 				if logArrives {
-					time.Sleep(logPatience / 2)
+					time.Sleep(logTimeout / 2)
 					w.level(w.local) // the events and their compaction, in one batch
 					old.expect("2 PUT a=1", "3 PUT a=2", "4 PUT a=3")
 				} else if got := old.next(); got.CompactRevision != 4 {

@@ -58,16 +58,16 @@ const (
 const (
 	// outsidePause follows a request that has failed.
 	outsidePause = 50 * time.Millisecond
-	// headPatience is how long an excerpt waits for the head to reach its events.
-	headPatience = 500 * time.Millisecond
+	// headTimeout is how long an excerpt waits for the head to reach its events.
+	headTimeout = 500 * time.Millisecond
 )
 
 // For pacer.go.
 const (
 	// A backlog waits for the streams that its last delivery fed, while one in fillingShare
-	// of them is filling, and at least leastFilling. It gives them pacerPatience, and looks every pacerPoll.
+	// of them is filling, and at least leastFilling. It gives them pacerTimeout, and looks every pacerPoll.
 	fillingShare, leastFilling = 32, 4
-	pacerPatience              = 100 * time.Millisecond
+	pacerTimeout               = 100 * time.Millisecond
 	pacerPoll                  = 2 * time.Millisecond
 )
 
@@ -83,7 +83,7 @@ const (
 	recentKeysLife = 4 * outsideHold
 )
 
-// For rights.go.
+// For permissions.go.
 const (
 	// tokenTrust is how long a stream's token counts as live after a read round has found it so. A stream's
 	// creates go one at a time, so with a round for each, thousands of watches would take a minute to resume.
@@ -112,8 +112,8 @@ const (
 
 // For tail.go.
 const (
-	// roomPatience is how long a piece waits for the pool, before it tries to go without.
-	roomPatience = 100 * time.Millisecond
+	// roomTimeout is how long a piece waits for the pool, before it tries to go without.
+	roomTimeout = 100 * time.Millisecond
 )
 
 // For tend.go.
@@ -132,6 +132,6 @@ const (
 	// longestCheck is the most that one check counts towards a move or a cancellation. One
 	// that took longer probably spans a pause, in which no peer was really tried.
 	longestCheck = time.Second
-	// logPatience is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
-	logPatience = 3 * time.Second
+	// logTimeout is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
+	logTimeout = 3 * time.Second
 )

@@ -62,7 +62,7 @@ func (b *Borrower) AskOutside(ctx context.Context, request []byte) ([]byte, erro
 	if way.Upstream.URL == "" {
 		return nil, read.ErrBehind
 	}
-	ctx, cancel := b.Network.WhileHeard(ctx, way.Upstream, peer.Patience{Short: lineSilence, Long: lineSilence})
+	ctx, cancel := b.Network.WhileHeard(ctx, way.Upstream, peer.SilenceLimits{Short: lineSilence, Long: lineSilence})
 	defer cancel()
 	defer context.AfterFunc(valid, cancel)()
 	return b.Network.Call(ctx, way.Upstream, peer.CallOutside, append(binary.BigEndian.AppendUint64(nil, way.UpstreamRun), request...))

@@ -84,12 +84,12 @@ func (l borrowerLine) WriteFrames(frames ...[]byte) error {
 // A lenderLine limits how long a borrower can keep a view pinned without reading.
 type lenderLine struct {
 	*peer.Conn
-	packing *peer.BulkBudget
+	budget *peer.BulkBudget
 }
 
-var _ watch.PackingLine = lenderLine{}
+var _ watch.CompressingLine = lenderLine{}
 
-func (l lenderLine) Packs(size int) bool { return l.MayCompress() && l.packing.Allows(size) }
+func (l lenderLine) Compresses(size int) bool { return l.MayCompress() && l.budget.Allows(size) }
 
 func (l lenderLine) WriteFrames(frames ...[]byte) error {
 	return writeWithin(l.Conn, lineStuck, frames)

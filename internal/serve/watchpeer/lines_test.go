@@ -13,7 +13,7 @@ func TestLentEventsAreNotCompressedUnderTLS(t *testing.T) {
 	defer plain.Close()
 	for socket, want := range map[net.Conn]bool{plain: true, tls.Server(plain, nil): false} {
 		conn := &peer.Conn{Conn: socket}
-		if got := (lenderLine{conn, peer.NewBulkBudget(conn)}).Packs(peer.LeastPacked); got != want {
+		if got := (lenderLine{conn, peer.NewBulkBudget(conn)}).Compresses(peer.LeastCompressed); got != want {
 			t.Errorf("on a %T, compressing is %v", socket, got)
 		}
 	}

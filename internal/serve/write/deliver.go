@@ -26,7 +26,7 @@ func (p *Path) run(writes []write, info batch.Info) {
 		writes = writes[:n]
 	}
 	d := delivery{Path: p, Info: info, writes: writes}
-	d.run(p.opts.Courier.Life)
+	d.run(p.opts.Forwarder.Life)
 }
 
 // fitting returns how many of the writes go in one call.
@@ -69,7 +69,7 @@ func (d *delivery) part() (parted bool) {
 			}
 			return w.lane == leaving
 		})
-		d.apart.Go(func() { own.run(d.opts.Courier.Life) })
+		d.apart.Go(func() { own.run(d.opts.Forwarder.Life) })
 		parted = true
 	}
 }
@@ -80,8 +80,8 @@ func (d *delivery) run(ctx context.Context) {
 	ctx, cancel := withLimit(ctx, d.Opened, d.limit(), d.lastJob)
 	defer cancel()
 	var err error
-	if courier := d.opts.Courier; d.rank == byAge {
-		err = courier.Run(ctx, route.Errand{Here: d.propose, There: d.forward, Patience: 3 * courier.ElectionTimeout})
+	if forwarder := d.opts.Forwarder; d.rank == byAge {
+		err = forwarder.Run(ctx, route.Request{Here: d.propose, There: d.forward, Timeout: 3 * forwarder.ElectionTimeout})
 	} else {
 		err = d.propose(ctx)
 	}

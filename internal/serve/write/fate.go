@@ -66,10 +66,10 @@ func (p *Path) investigate(ctx context.Context, attempt *ledger.Attempt, enough 
 func (p *Path) question(ctx context.Context, attempt *ledger.Attempt) {
 	for wait.Sleep(ctx, fatePoll) && !p.endScope(ctx, attempt.Scope) {
 	}
-	routes := p.opts.Courier.Routes
+	routes := p.opts.Forwarder.Routes
 	for wait.Sleep(ctx, askPause) {
 		if peers := routes.Peers(); len(peers) > 0 {
-			call, cancel := context.WithTimeout(ctx, askLimit+routes.Distance())
+			call, cancel := context.WithTimeout(ctx, askLimit+routes.RoundTrip())
 			witness := peers[attempt.NextTurn()%len(peers)]
 			if reply, err := p.opts.Witnesses.AskFate(call, witness, attempt.Encode()); err == nil {
 				found := ledger.DecodeFindings(reply)
@@ -83,7 +83,7 @@ func (p *Path) question(ctx context.Context, attempt *ledger.Attempt) {
 
 // endScope reports whether a scope is over, or soon will be: a later term has a leader, or its own has committed a marker.
 func (p *Path) endScope(ctx context.Context, scope state.Scope) bool {
-	way, valid := p.opts.Courier.Routes.Get()
+	way, valid := p.opts.Forwarder.Routes.Get()
 	if way.Leader != 0 && way.Term > scope.Term {
 		return true
 	}

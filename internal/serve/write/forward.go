@@ -56,7 +56,7 @@ func (d *delivery) forward(ctx context.Context, to peer.Address) error {
 	if d.dropAbandoned(); len(d.writes) == 0 {
 		return nil
 	}
-	way, valid := d.opts.Courier.Routes.Get()
+	way, valid := d.opts.Forwarder.Routes.Get()
 	switch {
 	case d.opts.File.Version() < state.StampsSince || d.unstamped() == 0:
 		results, err := d.call(ctx, to, nil)

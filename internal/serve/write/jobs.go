@@ -37,7 +37,7 @@ func (p *Path) Job() uint64 { return p.job.id.Load() }
 
 // lastJob returns when a job last kept writes waiting. One that has no leader does not count.
 func (p *Path) lastJob() time.Time {
-	if way, _ := p.opts.Courier.Routes.Get(); p.job.running() && way.Leader != 0 {
+	if way, _ := p.opts.Forwarder.Routes.Get(); p.job.running() && way.Leader != 0 {
 		return time.Now()
 	}
 	if seen := p.job.seen.Load(); seen != nil {
@@ -60,7 +60,7 @@ func (p *Path) Grace(limit time.Duration, latest time.Time) (_ context.Context, 
 // It keeps nothing between two rounds, so it finishes another leader's job as it does its own.
 func (p *Path) RunJobs(ctx context.Context) {
 	for ctx.Err() == nil {
-		way, leading := p.opts.Courier.Routes.Get()
+		way, leading := p.opts.Forwarder.Routes.Get()
 		if id := p.Job(); id != 0 && way.Leading {
 			term, stop := during(ctx, leading)
 			p.runJob(term, id)

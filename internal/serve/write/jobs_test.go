@@ -132,7 +132,7 @@ func TestAWriteThatWaitedForAJobFindsTheNextLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := (&hop{propose: succeed}).path(t)
 		p.beginJob()
-		routes := p.opts.Courier.Routes
+		routes := p.opts.Forwarder.Routes
 		time.AfterFunc(jobTime/2, func() { routes.Set(route.Route{Term: 2}) })
 		time.AfterFunc(jobTime/2+time.Second, func() { routes.Set(route.Route{Leader: 1, Term: 2, Leading: true}) })
 		storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err)
@@ -143,11 +143,11 @@ func TestWhoeverLeadsProposesTheSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := &hop{propose: succeed}
 		p := h.path(t)
-		p.opts.Courier.Routes.Set(route.Route{Leader: 2, Term: 1})
+		p.opts.Forwarder.Routes.Set(route.Route{Leader: 2, Term: 1})
 		go p.RunJobs(t.Context())
 		p.NoteJob(1)
 		for term, leading := range []bool{false, true, false, true} {
-			p.opts.Courier.Routes.Set(route.Route{Leader: 1, Term: uint64(term), Leading: leading})
+			p.opts.Forwarder.Routes.Set(route.Route{Leader: 1, Term: uint64(term), Leading: leading})
 			synctest.Wait()
 			h.rounds.Store(0)
 			time.Sleep(time.Second)

@@ -73,13 +73,13 @@ func (p *Path) Renew(ctx context.Context, all []state.KeepAlive) (result state.R
 
 // propose commits the batch, in several pieces if it is too much work for one.
 func (d *delivery) propose(ctx context.Context) error {
-	way, leading := d.opts.Courier.Routes.Get()
+	way, leading := d.opts.Forwarder.Routes.Get()
 	if !way.Leading {
 		return rpctypes.ErrGRPCNotLeader
 	}
 	for began := time.Now(); len(d.writes) > 0; {
 		// A forwarded batch has one answer. If that came too late, every write's outcome would be unknown.
-		if time.Since(began) > windowPatience && time.Since(d.lastJob()) > windowPatience {
+		if time.Since(began) > windowTimeout && time.Since(d.lastJob()) > windowTimeout {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}
 		next := nextPiece(d.writes, d.opts.File.Work, d.entryCost())
@@ -162,7 +162,7 @@ func (d *delivery) awaitQuota(ctx, leading context.Context) error {
 func (d *delivery) awaitOutsideLog(ctx, leading context.Context, await func(context.Context) bool) error {
 	ctx, stop := during(ctx, leading)
 	defer stop()
-	ctx, cancel := withLimit(ctx, d.Opened, windowPatience, d.lastJob)
+	ctx, cancel := withLimit(ctx, d.Opened, windowTimeout, d.lastJob)
 	defer cancel()
 	switch {
 	case await(ctx):

@@ -50,7 +50,7 @@ func (p *Path) enqueue(pace batch.Pace, w write) {
 // usher serves the line until it is empty.
 func (p *Path) usher() {
 	for began, more := time.Now(), true; more; {
-		stopping := !wait.Sleep(p.opts.Courier.Life, linePoll)
+		stopping := !wait.Sleep(p.opts.Forwarder.Life, linePoll)
 		now := time.Now()
 		var passed, refused []write
 		more = p.line.serve(func(w *waitingWrite) bool {

@@ -72,7 +72,7 @@ type Quota interface {
 
 // Options connects a Path to its replica.
 type Options struct {
-	Courier   route.Courier
+	Forwarder route.Forwarder
 	Upstream  Upstream
 	Quota     Quota
 	Memory    *memory.Pool
@@ -190,7 +190,7 @@ func (r *request) await() bool {
 	return false
 }
 
-// New returns a Path, which works for as long as its courier's replica lives.
+// New returns a Path, which works for as long as its forwarder's replica lives.
 func New(opts Options) *Path {
 	p := &Path{opts: opts, heavy: opts.Memory.NewAccount()}
 	for l := range lanes {

@@ -72,8 +72,8 @@ func (h *hop) path(t *testing.T) *Path {
 	routes := route.NewTable()
 	routes.Set(route.Route{Leader: 1, Leading: h.next == nil, Upstream: peer.Address{URL: "next"}})
 	p := New(Options{
-		Courier:  route.Courier{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
-		Upstream: h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
+		Forwarder: route.Forwarder{Routes: routes, Life: t.Context(), ElectionTimeout: time.Second},
+		Upstream:  h, Quota: h, Memory: memory.NewPool(poolBytes), Spacing: batch.Spacing{Prompt: time.Millisecond},
 		Show: func(index uint64) { h.shown = max(h.shown, index) },
 		File: &h.file, Ledger: new(ledger.Ledger), Witnesses: h, Throttle: new(admit.Throttle), CommitTime: func() time.Duration { return 0 }, Speed: func() (_, _ time.Duration) { return 0, 0 },
 		Throttled: prometheus.NewCounter(prometheus.CounterOpts{Name: "throttled"}),

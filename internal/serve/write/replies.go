@@ -86,7 +86,7 @@ func (p *Path) complete(ctx context.Context, o outcome) state.Result {
 	if !o.incomplete() {
 		return o.Result
 	}
-	ctx, stop := during(ctx, p.opts.Courier.Life)
+	ctx, stop := during(ctx, p.opts.Forwarder.Life)
 	defer stop()
 	ctx, cancel := withLimit(ctx, time.Now(), p.limit(), p.lastJob)
 	defer cancel()
@@ -105,7 +105,7 @@ func (p *Path) recover(ctx context.Context, r *remoteReply, index uint64) state.
 	for from := r.holder; ; {
 		if from != nil {
 			first := from == r.holder // a slow fetch gives way to another only once
-			_, valid := p.opts.Courier.Routes.Get()
+			_, valid := p.opts.Forwarder.Routes.Get()
 			call, end := p.untilFound(ctx, valid, r.attempt, func() bool { return r.attempt.HasResult(r.place, first) })
 			result := p.fetch(call, *from, r.attempt.Batch, index)
 			if end(); !unknown(result) {
@@ -193,7 +193,7 @@ func (h *heldReplies) take(index uint64) *heldReply {
 
 // prepare begins to complete an outcome for another replica.
 func (p *Path) prepare(o outcome, account *memory.Account) *heldReply {
-	ctx, drop := context.WithCancel(p.opts.Courier.Life)
+	ctx, drop := context.WithCancel(p.opts.Forwarder.Life)
 	reply := &heldReply{ready: make(chan struct{}), drop: drop}
 	p.owed.Add(1)
 	go func() {
@@ -210,7 +210,7 @@ func (p *Path) prepare(o outcome, account *memory.Account) *heldReply {
 
 // AwaitFetched returns once no reply is being held for another replica, or ctx has ended.
 func (p *Path) AwaitFetched(ctx context.Context) {
-	for p.owed.Load() > 0 && wait.Sleep(ctx, replyPatience) {
+	for p.owed.Load() > 0 && wait.Sleep(ctx, replyTimeout) {
 	}
 }
 
@@ -233,7 +233,7 @@ func (p *Path) encodeOutcomes(call context.Context, commands []state.Command, ou
 	patient, fetches := call, len(replies) > 0 && p.opts.File.Version() >= compat.Fourth // the third release fetches none
 	if fetches {
 		var cancel context.CancelFunc
-		patient, cancel = context.WithTimeout(call, replyPatience)
+		patient, cancel = context.WithTimeout(call, replyTimeout)
 		defer cancel()
 	}
 	for i, reply := range replies {

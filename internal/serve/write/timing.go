@@ -10,12 +10,12 @@ import (
 const (
 	// baseLimit, plus two election timeouts, is when a write's outcome becomes unknown.
 	baseLimit = 5 * time.Second
-	// windowPatience leaves a write that gets into the window over half of that time to commit.
-	windowPatience = 3 * time.Second
+	// windowTimeout leaves a write that gets into the window over half of that time to commit.
+	windowTimeout = 3 * time.Second
 	// jobsLimit is how far jobs can put either off. It is enough to delete every key of a full store.
 	jobsLimit = 10 * time.Minute
-	// replyPatience is how long the results of a forwarded batch wait for one whose reply is being read.
-	replyPatience = 20 * time.Millisecond
+	// replyTimeout is how long the results of a forwarded batch wait for one whose reply is being read.
+	replyTimeout = 20 * time.Millisecond
 	// readingTime is how long a batch reads small replies itself.
 	readingTime = 5 * time.Millisecond
 	// freshTime is the age up to which nobody is thought to have given up on a batch.
@@ -47,7 +47,7 @@ const (
 // Limit returns how long a command may take before its outcome counts as unknown.
 func Limit(electionTimeout time.Duration) time.Duration { return baseLimit + 2*electionTimeout }
 
-func (p *Path) limit() time.Duration { return Limit(p.opts.Courier.ElectionTimeout) }
+func (p *Path) limit() time.Duration { return Limit(p.opts.Forwarder.ElectionTimeout) }
 
 // withLimit returns a context that ends once a batch has waited for limit. Time
 // counts anew after a job, which is the batch's own or keeps it waiting.

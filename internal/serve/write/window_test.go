@@ -95,7 +95,7 @@ func TestAWriteThatWaitsForRoomOutlastsItsLeader(t *testing.T) {
 		h := &hop{next: unshown((&hop{propose: succeed}).path(t))}
 		p := unshown(h.path(t))
 		h.full.Store(true)
-		time.AfterFunc(time.Second, func() { p.opts.Courier.Routes.Set(route.Route{Leader: 2, Term: 2}) })
+		time.AfterFunc(time.Second, func() { p.opts.Forwarder.Routes.Set(route.Route{Leader: 2, Term: 2}) })
 		storetest.Must(t, p.Commit(t.Context(), storetest.Put(1)).Err)
 	})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// A Principal is a caller with its rights worked out. It is immutable, and all
+// A Principal is a caller with its permissions worked out. It is immutable, and all
 // the tokens of one user share it.
 type Principal struct {
 	name        string // empty if no credential was given
@@ -75,7 +75,7 @@ func pruneCaches(e epoch, made *grant) {
 	}
 }
 
-// Identify returns the caller's rights in r. It fails for an invalid token.
+// Identify returns the caller's permissions in r. It fails for an invalid token.
 func Identify(r backend.Reader, c Credential) (*Principal, error) {
 	return identifyBy(r, c, settings.bearer)
 }

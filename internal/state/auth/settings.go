@@ -1,5 +1,5 @@
 // Package auth is the part of the state machine that knows who may do what: users,
-// roles, passwords, tokens and their sessions. Package state decides which rights
+// roles, passwords, tokens and their sessions. Package state decides which permissions
 // each request needs, and its invariants hold here too.
 package auth
 

@@ -17,7 +17,7 @@ import (
 //	12 uint64  number of the batch
 //
 // and a body: the varints of [frame.numbers], a length and the note, and for
-// each entry its type, a length and its data. A packed frame has the bytes that
+// each entry its type, a length and its data. A compressed frame has the bytes that
 // this saved, and then the entries compressed. The header has a checksum of its
 // own so that the length can be trusted when the body is torn. The salt keeps a
 // client's value from passing for a header.
@@ -27,10 +27,10 @@ const frameHeaderSize = 20
 const frameBytes = 128 << 10
 
 const (
-	flagEndsBatch = 1 << iota
-	flagReset     // drops every earlier entry
-	flagNote      // sets the note, perhaps to nothing
-	flagPacked    // has its entries compressed
+	flagEndsBatch  = 1 << iota
+	flagReset      // drops every earlier entry
+	flagNote       // sets the note, perhaps to nothing
+	flagCompressed // has its entries compressed
 )
 
 var (
@@ -51,7 +51,7 @@ type frame struct {
 	term    uint64 // of every entry
 	state   state
 	note    []byte
-	saved   int64  // bytes, by packing
+	saved   int64  // bytes, by compressing
 	entries []byte // as stored; set by decodeFrame only
 	// fingerprints has each entry's, for the segment's summary. They are no part of the frame on disk.
 	fingerprints []byte
@@ -59,7 +59,7 @@ type frame struct {
 
 const fingerprintSize = 4
 
-// weight is the frame's size as if it were not packed.
+// weight is the frame's size as if it were not compressed.
 func (f *frame) weight() int64 { return f.end - f.start + f.saved }
 
 func (f *frame) addFingerprint(data []byte) {
@@ -72,7 +72,7 @@ func (f *frame) addFingerprint(data []byte) {
 
 // takeFingerprints puts the fingerprints of a decoded frame in place of its entries. It reports whether those were well formed.
 func (f *frame) takeFingerprints() bool {
-	d := f.unpack()
+	d := f.decompress()
 	for range f.count {
 		d.number()
 		f.addFingerprint(d.bytes())
@@ -86,7 +86,7 @@ func (f *frame) appendHead(buf []byte) []byte {
 	for _, n := range f.numbers() {
 		buf = binary.AppendUvarint(buf, *n)
 	}
-	if buf = appendBytes(buf, f.note); f.flags&flagPacked != 0 {
+	if buf = appendBytes(buf, f.note); f.flags&flagCompressed != 0 {
 		buf = binary.AppendUvarint(buf, uint64(f.saved))
 	}
 	return buf
@@ -96,8 +96,8 @@ func (f *frame) decodeHead(d *decoder) {
 	for _, n := range f.numbers() {
 		*n = d.number()
 	}
-	if f.note = d.bytes(); f.flags&flagPacked != 0 {
-		f.saved = int64(min(d.number(), spanBytes+mostPacked))
+	if f.note = d.bytes(); f.flags&flagCompressed != 0 {
+		f.saved = int64(min(d.number(), spanBytes+mostCompressed))
 	}
 }
 
@@ -107,8 +107,8 @@ func (f *frame) numbers() [9]*uint64 {
 	return [...]*uint64{&f.flags, &f.prev.index, &f.prev.term, &f.count, &f.term, &s.term, &s.vote, &s.commit, &s.counter}
 }
 
-// appendFrame encodes f with its entries, to lie at f.start, and sets f.end and the fingerprints. The packer may be nil.
-func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry, p *packer) []byte {
+// appendFrame encodes f with its entries, to lie at f.start, and sets f.end and the fingerprints. The compressor may be nil.
+func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry, p *compressor) []byte {
 	at := len(buf)
 	buf = f.appendHead(append(buf, make([]byte, frameHeaderSize)...))
 	head := len(buf)
@@ -117,9 +117,9 @@ func (s *segment) appendFrame(buf []byte, f *frame, entries []*raftpb.Entry, p *
 		buf = appendBytes(buf, e.GetData())
 		f.addFingerprint(e.GetData())
 	}
-	if packed := p.pack(buf[head:]); packed != nil {
-		f.flags, f.saved = f.flags|flagPacked, int64(len(buf)-head-len(packed))
-		buf = append(f.appendHead(buf[:at+frameHeaderSize]), packed...)
+	if compressed := p.compress(buf[head:]); compressed != nil {
+		f.flags, f.saved = f.flags|flagCompressed, int64(len(buf)-head-len(compressed))
+		buf = append(f.appendHead(buf[:at+frameHeaderSize]), compressed...)
 	}
 	s.sealFrame(buf[at:], f.start, f.batch)
 	f.end = f.start + int64(len(buf)-at)
@@ -171,7 +171,7 @@ func (s *segment) decodeFrame(data []byte, at int64) (f frame, ok bool) {
 // collect adds the frame's entries in [lo, hi) to out. They borrow the frame's
 // bytes. It reports whether they were well formed.
 func (f *frame) collect(lo, hi uint64, out *page) bool {
-	d := f.unpack()
+	d := f.decompress()
 	room := make([]struct {
 		raftpb.Entry
 		index, term uint64

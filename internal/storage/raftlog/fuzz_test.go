@@ -34,12 +34,12 @@ func FuzzOverwrite(f *testing.F) {
 func FuzzFrames(f *testing.F) {
 	body := func(fr frame, entries ...*raftpb.Entry) []byte {
 		fr.flags, fr.count, fr.term = fr.flags|flagEndsBatch, uint64(len(entries)), 1
-		return new(segment).appendFrame(nil, &fr, entries, new(packer))[frameHeaderSize:]
+		return new(segment).appendFrame(nil, &fr, entries, new(compressor))[frameHeaderSize:]
 	}
 	first := body(frame{flags: flagNote, note: []byte("note")}, entry(1, 1, 5), entry(2, 1, 0))
 	f.Add(first, body(frame{prev: position{1, 1}}, entry(2, 1, 3)))
 	f.Add(first, body(frame{flags: flagReset, prev: position{9, 1}}))
-	f.Add(first, body(frame{prev: position{2, 1}}, textEntry(3, 1, leastPacked)))
+	f.Add(first, body(frame{prev: position{2, 1}}, textEntry(3, 1, leastCompressed)))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		dir := t.TempDir()
 		l := open(t, dir)

@@ -53,7 +53,7 @@ type span struct {
 	segment    *segment
 	start, end int64
 	last       uint64
-	saved      int64 // bytes, by packing
+	saved      int64 // bytes, by compressing
 }
 
 func (s span) weight() int64 { return s.end - s.start + s.saved }

@@ -263,7 +263,7 @@ func (l *Log) KeepFrom(bytes int64) uint64 {
 	return l.trimmed
 }
 
-// Weight returns about the bytes that the synced entries after one index, through another, would take on disk if none were packed.
+// Weight returns about the bytes that the synced entries after one index, through another, would take on disk if none were compressed.
 func (l *Log) Weight(after, through uint64) (bytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -304,7 +304,7 @@ func (l *Log) Note() []byte {
 	return slices.Clone(l.note)
 }
 
-// Upgrade lets the log pack frames, save summaries and use its files again, after which the third release cannot open it.
+// Upgrade lets the log compress frames, save summaries and use its files again, after which the third release cannot open it.
 func (l *Log) Upgrade() {
 	if !l.keeper.upgraded.Swap(true) {
 		l.keeper.wake.Raise()

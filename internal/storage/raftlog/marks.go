@@ -19,17 +19,17 @@ type marks struct {
 	file *vfs.File
 }
 
-// mark is the offset of a uint64 and its checksum. Each has a sector to itself.
-type mark int64
+// markSlot is the offset of a uint64 and its checksum. Each has a sector to itself.
+type markSlot int64
 
 const (
 	// markSynced is the number of a batch that is durable. It is written after
 	// the batch's sync, and before anyone hears of that.
-	markSynced mark = 0
+	markSynced markSlot = 0
 
 	// markOldest is the number of the oldest segment that is needed. It is
 	// synced before older ones are removed.
-	markOldest mark = sectorSize
+	markOldest markSlot = sectorSize
 
 	marksName = "marks"
 	markSize  = 12
@@ -81,7 +81,7 @@ func decodeMark(p []byte) (value uint64, ok bool) {
 	return le.Uint64(p), isZero(p) || le.Uint32(p[8:]) == checksum(p[:8])
 }
 
-func (m *marks) set(step vfs.Step, which mark, value uint64) error {
+func (m *marks) set(step vfs.Step, which markSlot, value uint64) error {
 	return m.file.WriteAt(step, encodeMark(value), int64(which))
 }
 

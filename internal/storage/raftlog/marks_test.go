@@ -41,7 +41,7 @@ func TestLostMarksAreDamage(t *testing.T) {
 
 // The releases left a mark blank if it had not been written back, or if they had made the file anew.
 func TestMarksOfEarlierReleasesAreAccepted(t *testing.T) {
-	for _, blank := range []mark{markSynced, markOldest} {
+	for _, blank := range []markSlot{markSynced, markOldest} {
 		dir := t.TempDir()
 		l := open(t, dir)
 		want := syncBatch(t, l, 100)

@@ -13,7 +13,7 @@ type Outline struct {
 	Committed Position
 	// Ends has the last entry of each term after that, in order.
 	Ends []Position `json:",omitempty"`
-	// Landmarks are committed entries that end or begin a term, as far as they are known.
+	// TermBoundaries are committed entries that end or begin a term, as far as they are known.
 	Landmarks []Position    `json:",omitempty"`
 	History   epoch.History `json:",omitzero"`
 }
@@ -37,9 +37,9 @@ func Survey(dir string, after Position) (Outline, error) {
 	return o, err
 }
 
-// Landmarks returns the committed entries that end or begin a term, in the last unbroken
+// TermBoundaries returns the committed entries that end or begin a term, in the last unbroken
 // run of a closed log. It changes nothing.
-func Landmarks(dir string) (found []Position, err error) {
+func TermBoundaries(dir string) (found []Position, err error) {
 	c := newChain(0, 0)
 	defer c.close()
 	err = c.scanAll(dir, func(s *segment, f *frame) {

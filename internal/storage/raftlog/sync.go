@@ -38,9 +38,9 @@ type writer struct {
 	orderedAt time.Time
 	written   int64
 
-	buf    []byte
-	frames []frame
-	packer *packer // nil before the upgrade
+	buf        []byte
+	frames     []frame
+	compressor *compressor // nil before the upgrade
 }
 
 // batch is what has changed since the last Sync that succeeded.
@@ -177,8 +177,8 @@ func (l *Log) writeBatch(b *batch) error {
 	if w.end == firstFrame {
 		b.flags |= flagNote
 	}
-	if w.packer == nil && l.keeper.upgraded.Load() {
-		w.packer = new(packer)
+	if w.compressor == nil && l.keeper.upgraded.Load() {
+		w.compressor = new(compressor)
 	}
 	end, err := w.write(b)
 	if err != nil {
@@ -231,7 +231,7 @@ func (w *writer) write(b *batch) (end int64, err error) {
 		if len(rest) == 0 {
 			f.flags |= flagEndsBatch
 		}
-		buf = w.segment.appendFrame(buf, &f, entries, w.packer)
+		buf = w.segment.appendFrame(buf, &f, entries, w.compressor)
 		w.frames = append(w.frames, f)
 		if len(rest) == 0 || len(buf) >= writeBytes {
 			if cap(buf) <= 2*writeBytes {

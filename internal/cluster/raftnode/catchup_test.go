@@ -14,9 +14,9 @@ import (
 // backlogEnd is the last index of a log of which the first half has left memory.
 const backlogEnd = 61
 
-// takeBacklog has member 2, in term 1, send the node entries that each fill an append of a refill.
+// takeBacklog has member 2, in term 1, send the node entries that each fill an append of a catch-up.
 func (r *rig) takeBacklog(commit uint64) {
-	command, err := state.Internal(&pb.DeleteRangeRequest{Key: make([]byte, 1), RangeEnd: make([]byte, refillBytes*2/3)})
+	command, err := state.Internal(&pb.DeleteRangeRequest{Key: make([]byte, 1), RangeEnd: make([]byte, catchUpBytes*2/3)})
 	must(r.t, err)
 	m := entriesAfter(1, 1, 1, backlogEnd-1, commit)
 	for _, e := range m.Entries {
@@ -38,7 +38,7 @@ func (r *rig) leadWithBacklog() {
 	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(1))})
 }
 
-// expectRefilled takes a refill's appends until it falls back to nudging, and returns the last index in them.
+// expectRefilled takes a catch-up's appends until it falls back to nudging, and returns the last index in them.
 func (r *rig) expectRefilled(after uint64) uint64 {
 	for m := <-r.refilled; len(m.GetEntries()) > 0 || m.GetIndex() > after; m = <-r.refilled {
 		storetest.Equal(r.t, "the index that an append follows", m.GetIndex(), after)
@@ -50,7 +50,7 @@ func (r *rig) expectRefilled(after uint64) uint64 {
 func TestOldEntriesTravelApartAndWithinAWindow(t *testing.T) {
 	r := newRig(t)
 	r.leadWithBacklog()
-	storetest.Equal(t, "refilled before any acknowledgement", r.expectRefilled(1), 1+refillWindow)
+	storetest.Equal(t, "refilled before any acknowledgement", r.expectRefilled(1), 1+catchUpWindow)
 	r.links.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(3))})
 	for m := <-r.heard[3]; m.GetType() != raftpb.MsgTimeoutNow; m = <-r.heard[3] {
 		storetest.Equal(t, "entries on the link", len(m.GetEntries()), 0)
@@ -61,20 +61,20 @@ func TestOldEntriesTravelApartAndWithinAWindow(t *testing.T) {
 	for len(m.GetEntries()) == 0 {
 		m = <-r.refilled
 	}
-	storetest.Equal(t, "the entry that one acknowledgement frees", m.GetEntries()[0].GetIndex(), 2+refillWindow)
+	storetest.Equal(t, "the entry that one acknowledgement frees", m.GetEntries()[0].GetIndex(), 2+catchUpWindow)
 
 	r.hear(raftpb.MsgAppResp, 3, 2, &raftpb.Message{Index: new(uint64(backlogEnd - 1))})
 	r.expectSent(3, raftpb.MsgApp, "term 2, index 60")
-	r.drive(func() { storetest.Equal(t, "refills once raft can send", len(r.refills.running), 0) })
+	r.drive(func() { storetest.Equal(t, "refills once raft can send", len(r.catchUps.running), 0) })
 }
 
 func TestADeposedLeaderRefillsNothing(t *testing.T) {
 	r := newRig(t)
 	r.leadWithBacklog()
-	var f *refill
-	r.drive(func() { f = r.refills.running[3] })
+	var f *catchUp
+	r.drive(func() { f = r.catchUps.running[3] })
 	r.hear(raftpb.MsgHeartbeat, 2, 3, &raftpb.Message{})
-	storetest.Equal(t, "an append after the term has moved", r.refills.appendOf(f, 1, nil), nil)
+	storetest.Equal(t, "an append after the term has moved", r.catchUps.appendOf(f, 1, nil), nil)
 }
 
 func TestTheApplierReadsItsBacklogAhead(t *testing.T) {
@@ -107,7 +107,7 @@ func TestABacklogIsReadWhileTheApplierIsBusy(t *testing.T) {
 	resume := stall()
 	r.takeBacklog(backlogEnd) // whose first entries are handed over from memory
 	r.drive(func() {
-		pagePastThem := r.backlog.handed + backlogPageBytes/(refillBytes*2/3) + 2
+		pagePastThem := r.backlog.handed + backlogPageBytes/(catchUpBytes*2/3) + 2
 		storetest.Equal(t, "over a page is on disk", r.Store.Log.OnDiskOnly(pagePastThem), true)
 	})
 	resumeAgain := stall()
@@ -117,7 +117,7 @@ func TestABacklogIsReadWhileTheApplierIsBusy(t *testing.T) {
 	r.await(func() bool { return r.raft.BasicStatus().Applied == backlogEnd })
 }
 
-// The refill's appends and raft's first ones overlap, and end at different entries.
+// The catch-up's appends and raft's first ones overlap, and end at different entries.
 func TestAnAppendThatStraddlesTheCommitIndexIsTaken(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 1, entriesAfter(1, 1, 1, 5, 6))

@@ -15,12 +15,12 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// dependents finds the streams whose rights come from a user or a role, so that
+// dependents finds the streams whose permissions come from a user or a role, so that
 // a change to one costs nothing for the rest.
 type dependents map[auth.Subject]map[*Stream]struct{}
 
-// set gives a stream its rights.
-func (d dependents) set(s *Stream, rights auth.Rights) {
+// set gives a stream its permissions.
+func (d dependents) set(s *Stream, rights auth.Permissions) {
 	if s.rights == rights {
 		return
 	}
@@ -38,15 +38,15 @@ func (d dependents) set(s *Stream, rights auth.Rights) {
 	}
 }
 
-// A verdict says whether a credential may have a new watcher.
-type verdict struct {
+// A permit says whether a credential may have a new watcher.
+type permit struct {
 	credential state.Credential
 	denial     error
 	index      uint64 // of the state that decided, or a later one
 }
 
 // judge decides on a new watcher by the credential as it is now, so a stream does not outlive its token.
-func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) verdict {
+func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) permit {
 	c := s.out.sink.Credential()
 	// A client that resumes after the reply's header must not be set back by a replica that lags.
 	fresh := create.StartRevision-1 > s.hub.opts.Revision() && !s.out.sink.Resumes()
@@ -56,22 +56,22 @@ func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) verdi
 	if fresh && denial == nil {
 		s.tokenLiveAt = time.Now()
 	}
-	return verdict{c, denial, s.hub.opts.Index()}
+	return permit{c, denial, s.hub.opts.Index()}
 }
 
-// authorize ties a new watcher to the rights in the file, so that it ends with them.
+// authorize ties a new watcher to the permissions in the file, so that it ends with them.
 // It is not sure if the file is older than the hub's checkpoint, or too old to have the grant.
-func (s *Stream) authorize(judged verdict, w *watcher) (sure bool, _ error) {
+func (s *Stream) authorize(judged permit, w *watcher) (sure bool, _ error) {
 	view := s.hub.opts.Pin()
 	defer view.Release()
-	rights, err := auth.RightsOf(view, judged.credential)
+	rights, err := auth.PermissionsOf(view, judged.credential)
 	if err == nil {
 		err = w.permitted(rights)
 	}
 	s.grantedBy = max(s.grantedBy, judged.index)
 	index := view.Mark().Index
 	if index < s.hub.checked.Index || err != nil && index < s.grantedBy {
-		rights = auth.Rights{Lasting: judged.credential}
+		rights = auth.Permissions{Lasting: judged.credential}
 	} else if sure = true; err != nil {
 		return false, err
 	}
@@ -91,14 +91,14 @@ func (w *watcher) keyRange() keyRange {
 	return keyRange{[]byte(w.start), []byte(w.end)}
 }
 
-func (w *watcher) permitted(rights auth.Rights) error {
+func (w *watcher) permitted(rights auth.Permissions) error {
 	watched := w.keyRange()
 	return rights.MayRead(watched.Key, watched.End)
 }
 
 // refuse answers a create that has failed.
 func (s *Stream) refuse(response *pb.WatchResponse, why error) {
-	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Rights{}) && s.out.sink.Resumes() {
+	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Permissions{}) && s.out.sink.Resumes() {
 		// The token has expired since the stream opened. The client logs in again for a new stream, and repeats the create there.
 		s.move()
 		return
@@ -121,7 +121,7 @@ func (h *Hub) recheckAfter(b batch) {
 	}
 }
 
-// concerned returns the streams whose rights come from any of these users and roles.
+// concerned returns the streams whose permissions come from any of these users and roles.
 func (h *Hub) concerned(subjects []auth.Subject) map[*Stream]struct{} {
 	if slices.Contains(subjects, auth.Subject{}) {
 		return h.streams
@@ -150,7 +150,7 @@ func (h *Hub) recheckPermissions() {
 //
 // Of a crowd, most are only doubted here, and are checked between other watchers' events.
 func (h *Hub) recheck(streams map[*Stream]struct{}) {
-	view := h.opts.Pin() // the newest, since a watcher may have been created by rights that the batch lacks
+	view := h.opts.Pin() // the newest, since a watcher may have been created by permissions that the batch lacks
 	defer view.Release()
 	checks := checksAtOnce
 	for s := range streams {
@@ -164,7 +164,7 @@ func (h *Hub) recheck(streams map[*Stream]struct{}) {
 	}
 }
 
-func (s *Stream) loseRights(why error) {
+func (s *Stream) losePermissions(why error) {
 	if s.out.sink.Resumes() {
 		s.move()
 	} else {
@@ -178,7 +178,7 @@ func (s *Stream) check(r backend.Reader) {
 	if len(s.watchers) == 0 {
 		return
 	}
-	rights, err := auth.RightsOf(r, s.rights.Lasting)
+	rights, err := auth.PermissionsOf(r, s.rights.Lasting)
 	for _, w := range s.watchers {
 		if err != nil {
 			break

@@ -11,8 +11,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// Standing is a replica's account of its disk and its settings.
-type Standing struct {
+// NodeStatus is a replica's account of its disk and its settings.
+type NodeStatus struct {
 	Name       string
 	ID         uint64
 	ClientURLs []string
@@ -73,14 +73,14 @@ type Standing struct {
 	FirstUnheard string `json:",omitempty"`
 }
 
-func (s Standing) inCluster() bool { return s.Cluster != 0 }
+func (s NodeStatus) inCluster() bool { return s.Cluster != 0 }
 
 // hasData reports whether the replica waits to found a cluster from its file.
-func (s Standing) hasData() bool { return s.Contents.Index > 0 }
+func (s NodeStatus) hasData() bool { return s.Contents.Index > 0 }
 
-// standing returns the disk's own. That of a member lacks Members and AsOf, which change as it runs.
-func (s situation) standing() Standing {
-	own := Standing{
+// nodeStatus returns the disk's own. That of a member lacks Members and AsOf, which change as it runs.
+func (s situation) nodeStatus() NodeStatus {
+	own := NodeStatus{
 		Name: s.Name, ID: s.disk.Member, ClientURLs: s.ClientURLs, Cluster: s.disk.Cluster, Founding: s.disk.Founding, Restored: s.disk.Restored,
 		Newest: compat.Newest, HoldVersion: s.HoldVersion, Token: s.Token, Clock: s.now, Store: s.storeID(), Stated: s.stated != 0,
 	}

@@ -17,19 +17,19 @@ import (
 
 func packedFrame(m *raftpb.Message) []byte {
 	head := &raftpb.Message{Type: m.Type, Index: m.Index}
-	frame, _ := new(peer.Packer).Pack(packedHead(appendHead(nil, head)), appendEntries(nil, m.Entries))
+	frame, _ := new(peer.Compressor).Compress(compressedHead(appendHead(nil, head)), appendEntries(nil, m.Entries))
 	return frame
 }
 
 func textAppend() *raftpb.Message {
-	entries := []*raftpb.Entry{{Index: new(uint64(8)), Data: bytes.Repeat([]byte("text"), peer.LeastPacked)}, {Index: new(uint64(9))}}
+	entries := []*raftpb.Entry{{Index: new(uint64(8)), Data: bytes.Repeat([]byte("text"), peer.LeastCompressed)}, {Index: new(uint64(9))}}
 	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(7)), Entries: entries}
 }
 
 func TestPackedFrameDecodesWholeOrNotAtAll(t *testing.T) {
 	want := textAppend()
 	frame := packedFrame(want)
-	if got, _, err := decodeFrame(frame); err != nil || !proto.Equal(got, want) || len(frame) > peer.LeastPacked {
+	if got, _, err := decodeFrame(frame); err != nil || !proto.Equal(got, want) || len(frame) > peer.LeastCompressed {
 		t.Fatalf("a frame of %d bytes gave %v, %v", len(frame), got, err)
 	}
 	for n := range frame {
@@ -71,29 +71,29 @@ func TestRaftPacksOnlyForADistantPeerThatUnpacks(t *testing.T) {
 		return &inlet{conn: &peer.Conn{Conn: addressedConn{ip: ip}}, hello: hello}
 	}
 	near, far := net.IPv4(127, 0, 0, 1), net.IPv4(192, 0, 2, 1)
-	storetest.Equal(t, "a peer that has not greeted", (*inlet)(nil).worthPacking(), false)
-	storetest.Equal(t, "an earlier version", from(far, greeting{}).worthPacking(), false)
-	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthPacking(), false)
-	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthPacking(), true)
+	storetest.Equal(t, "a peer that has not greeted", (*inlet)(nil).worthCompressing(), false)
+	storetest.Equal(t, "an earlier version", from(far, greeting{}).worthCompressing(), false)
+	storetest.Equal(t, "a peer on this machine", from(near, greeting{Unpacks: true}).worthCompressing(), false)
+	storetest.Equal(t, "a peer on another", from(far, greeting{Unpacks: true}).worthCompressing(), true)
 	secure := from(far, greeting{Unpacks: true})
 	secure.conn.Conn = tls.Server(secure.conn.Conn, nil)
-	storetest.Equal(t, "a peer under TLS", secure.unpacks(), false)
+	storetest.Equal(t, "a peer under TLS", secure.decompresses(), false)
 }
 
 func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {
 	r := newRig(t)
 	var e encoder
-	for i, size := range []int{4 * peer.LeastPacked, 3 * peer.LeastPacked, peer.LeastPacked / 2} {
+	for i, size := range []int{4 * peer.LeastCompressed, 3 * peer.LeastCompressed, peer.LeastCompressed / 2} {
 		m := textAppend()
 		m.Entries[0].Data = bytes.Repeat([]byte{byte(i)}, size)
-		for _, mayPack := range []bool{true, false, true} {
-			storetest.Equal(t, "sent", e.send(r.links.outbox(2), m, mayPack), true)
+		for _, mayCompress := range []bool{true, false, true} {
+			storetest.Equal(t, "sent", e.send(r.links.outbox(2), m, mayCompress), true)
 			got := <-r.heard[2]
 			for got.GetType() != raftpb.MsgApp {
 				got = <-r.heard[2]
 			}
 			storetest.Equal(t, "arrived as it was sent", proto.Equal(got, m), true)
 		}
-		storetest.Equal(t, "packed", len(e.packed) > 0, size >= peer.LeastPacked)
+		storetest.Equal(t, "packed", len(e.compressed) > 0, size >= peer.LeastCompressed)
 	}
 }

@@ -1,16 +1,16 @@
 package raftnode
 
-// A follower that needs entries which have left the leader's memory is refilled:
+// A follower that needs entries which have left the leader's memory is caught up:
 //
 //  1. Raft finds no entries in storage, and sends empty appends meanwhile.
 //  2. A goroutine reads the entries and sends them as ordinary appends, on a
 //     connection of its own. So neither the reads nor the bytes hold up a
 //     heartbeat, a poll or another follower.
 //  3. The follower acknowledges to raft, which moves its progress on. Once that
-//     reaches the entries in memory, raft sends them itself and the refill ends.
+//     reaches the entries in memory, raft sends them itself and the catch-up ends.
 //
 // Each append is one that raft could have sent: a leader's log only grows, and
-// the refill checks after each read that the node still leads in the same term.
+// the catch-up checks after each read that the node still leads in the same term.
 
 import (
 	"context"
@@ -28,14 +28,14 @@ import (
 )
 
 const (
-	// refillBytes is one append, which the follower takes inside its own drive.
-	refillBytes = 256 << 10
-	// refillWindow appends may be unacknowledged: 200 MB/s at a round trip of 20 ms.
-	refillWindow = 16
+	// catchUpBytes is one append, which the follower takes inside its own drive.
+	catchUpBytes = 256 << 10
+	// catchUpWindow appends may be unacknowledged: 200 MB/s at a round trip of 20 ms.
+	catchUpWindow = 16
 )
 
-// refill sends old entries to one follower, during one term.
-type refill struct {
+// catchUp sends old entries to one follower, during one term.
+type catchUp struct {
 	to, term uint64
 	// match is how far the follower has acknowledged, and moved is raised with it.
 	match  atomic.Uint64
@@ -43,16 +43,16 @@ type refill struct {
 	cancel context.CancelFunc
 }
 
-// refills serves the followers that need old entries. Its fields are used inside drive.
-type refills struct {
+// catchUps serves the followers that need old entries. Its fields are used inside drive.
+type catchUps struct {
 	node    *Node
-	running map[uint64]*refill // by follower
+	running map[uint64]*catchUp // by follower
 	// due is set when a follower's need may have changed.
 	due bool
 }
 
-// steer keeps a refill running for each follower that raft has nothing more to send to.
-func (rs *refills) steer() {
+// steer keeps a catch-up running for each follower that raft has nothing more to send to.
+func (rs *catchUps) steer() {
 	n := rs.node
 	rs.due = false
 	status, starved := n.raft.BasicStatus(), map[uint64]uint64{}
@@ -78,10 +78,10 @@ func (rs *refills) steer() {
 	}
 }
 
-func (rs *refills) start(to, term, match uint64) {
+func (rs *catchUps) start(to, term, match uint64) {
 	n := rs.node
 	ctx, cancel := context.WithCancel(n.ctx)
-	r := &refill{to: to, term: term, moved: wait.NewSignal(), cancel: cancel}
+	r := &catchUp{to: to, term: term, moved: wait.NewSignal(), cancel: cancel}
 	r.match.Store(match)
 	rs.running[to] = r
 	n.tasks.Go(func() {
@@ -95,16 +95,16 @@ func (rs *refills) start(to, term, match uint64) {
 	})
 }
 
-// connect runs a refill for the life of one connection. A follower that takes
-// no new connection, perhaps for want of descriptors, is refilled on its link.
-func (rs *refills) connect(ctx context.Context, r *refill) error {
+// connect runs a catch-up for the life of one connection. A follower that takes
+// no new connection, perhaps for want of descriptors, is caught up on its link.
+func (rs *catchUps) connect(ctx context.Context, r *catchUp) error {
 	n := rs.node
 	address, ok := n.links.address(r.to)
 	if !ok {
 		return nil
 	}
 	hello := n.greeter.greeting()
-	hello.Refill = true
+	hello.CatchUp = true
 	conn, err := n.greeter.greet(ctx, address, hello)
 	if err != nil {
 		return rs.run(ctx, r, n.links.sendMessage)
@@ -113,11 +113,11 @@ func (rs *refills) connect(ctx context.Context, r *refill) error {
 	defer outbox.Close()
 	n.tasks.Go(conn.AwaitClose)
 	var encoded encoder
-	return rs.run(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).unpacks()) })
+	return rs.run(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).decompresses()) })
 }
 
 // run sends appends until one is refused or ctx ends. Its error is the disk's.
-func (rs *refills) run(ctx context.Context, r *refill, send func(*raftpb.Message) bool) error {
+func (rs *catchUps) run(ctx context.Context, r *catchUp, send func(*raftpb.Message) bool) error {
 	n := rs.node
 	var (
 		sent     uint64   // the last index that is on its way
@@ -129,13 +129,13 @@ func (rs *refills) run(ctx context.Context, r *refill, send func(*raftpb.Message
 			inFlight = inFlight[1:]
 		}
 		sent = max(sent, match)
-		if len(inFlight) == refillWindow || sent >= last {
+		if len(inFlight) == catchUpWindow || sent >= last {
 			if r.awaitMove(ctx) {
 				continue
 			}
 			last = sent // a nudge has no entries
 		}
-		entries, err := n.Store.Log.Entries(sent+1, last+1, refillBytes)
+		entries, err := n.Store.Log.Entries(sent+1, last+1, catchUpBytes)
 		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 			return nil
 		} else if err != nil {
@@ -153,19 +153,19 @@ func (rs *refills) run(ctx context.Context, r *refill, send func(*raftpb.Message
 }
 
 // awaitMove reports false if it is time for a nudge.
-func (r *refill) awaitMove(ctx context.Context) bool {
+func (r *catchUp) awaitMove(ctx context.Context) bool {
 	select {
 	case <-r.moved:
 	case <-ctx.Done():
-	case <-time.After(refillNudge):
+	case <-time.After(catchUpNudge):
 		return false
 	}
 	return true
 }
 
 // appendOf returns the append of the entries that follow prev, or nil if the
-// log may have changed since the refill began.
-func (rs *refills) appendOf(r *refill, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
+// log may have changed since the catch-up began.
+func (rs *catchUps) appendOf(r *catchUp, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
 	n := rs.node
 	n.drive(func() {
 		status := n.raft.BasicStatus()
@@ -183,7 +183,7 @@ func (rs *refills) appendOf(r *refill, prev uint64, entries []*raftpb.Entry) (m 
 
 // skipCommitted makes an append that straddles the follower's commit index start
 // there, as the leader could have sent it. Raft would drop it whole, and reject all
-// that follow. Such an append comes when raft takes over from a refill.
+// that follow. Such an append comes when raft takes over from a catch-up.
 func skipCommitted(m *raftpb.Message, commit uint64) {
 	if m.GetType() != raftpb.MsgApp || commit <= m.GetIndex() || commit-m.GetIndex() >= uint64(len(m.GetEntries())) {
 		return

@@ -32,28 +32,28 @@ func TestJudge(t *testing.T) {
 		{name: "builds that agree", voters: "a1 a2' a3'", winner: 'a'},
 		{name: "a learner has no vote", voters: "a1 b2", learners: "b3", differing: []uint64{2, 3}},
 	} {
-		ballots, voters := map[uint64]raftnode.Ballot{}, []uint64(nil)
+		hashes, voters := map[uint64]raftnode.StateHash{}, []uint64(nil)
 		for i, text := range strings.Fields(c.voters + " " + c.learners) {
 			id := uint64(i + 1)
 			if i < len(strings.Fields(c.voters)) {
 				voters = append(voters, id)
 			}
 			if text != "-" {
-				ballots[id] = raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: uint64(text[0])}, Origin: uint64(text[1]), Build: uint64(len(text))}
+				hashes[id] = raftnode.StateHash{Audit: raftnode.Audit{Index: 7, Hash: uint64(text[0])}, Origin: uint64(text[1]), Build: uint64(len(text))}
 			}
 		}
-		v := judge(ballots[1], ballots, voters)
+		v := judge(hashes[1], hashes, voters)
 		if v.decided != (c.winner != 0) || v.decided && v.hash != uint64(c.winner) || !slices.Equal(v.differing, c.differing) {
 			t.Errorf("%s: got %+v, want winner %q and %v differing", c.name, v, c.winner, c.differing)
 		}
 	}
 }
 
-// Two right disks of that release give the same ballots.
+// Two right disks of that release give the same hashes.
 func TestCopiesThatTheFirstReleaseMadeAreNotFavouredAmongMixedBuilds(t *testing.T) {
-	right := raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: 'a'}, Origin: store.UnknownOrigin}
-	wrong := raftnode.Ballot{Audit: raftnode.Audit{Index: 7, Hash: 'b'}, Origin: store.UnknownOrigin, Build: 1}
-	if judge(wrong, map[uint64]raftnode.Ballot{1: right, 2: wrong, 3: wrong}, []uint64{1, 2, 3}).favoured {
+	right := raftnode.StateHash{Audit: raftnode.Audit{Index: 7, Hash: 'a'}, Origin: store.UnknownOrigin}
+	wrong := raftnode.StateHash{Audit: raftnode.Audit{Index: 7, Hash: 'b'}, Origin: store.UnknownOrigin, Build: 1}
+	if judge(wrong, map[uint64]raftnode.StateHash{1: right, 2: wrong, 3: wrong}, []uint64{1, 2, 3}).favoured {
 		t.Error("a wrong disk and its copy go on serving")
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 type packingLine struct{ recordedLine }
 
-func (*packingLine) Packs(int) bool { return true }
+func (*packingLine) Compresses(int) bool { return true }
 
 func TestExcerptsArePackedOnlyForABorrowerThatUnpacksThem(t *testing.T) {
 	f, noise := newFixture(t, 0), make([]byte, excerptBytes)
@@ -35,7 +35,7 @@ func TestExcerptsArePackedOnlyForABorrowerThatUnpacksThem(t *testing.T) {
 	if !bytes.Equal(got, want) || plain < len(want) || packed > plain-excerptBytes/2 {
 		t.Errorf("%d bytes of events took %d, and %d took %d when packed", len(want), plain, len(got), packed)
 	}
-	if _, err := unpack([]byte{packedMark, 0xff, 0xff, 0xff, 0x7f}); err == nil {
+	if _, err := decompressExcerpt([]byte{compressedMark, 0xff, 0xff, 0xff, 0x7f}); err == nil {
 		t.Error("a frame that claims 256 MiB was unpacked")
 	}
 }

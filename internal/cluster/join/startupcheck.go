@@ -43,11 +43,11 @@ func (j *Joiner) Informants() []string {
 	return j.othersURLs(nil, inviters)
 }
 
-// AwaitVetting returns once a majority of the voters has found nothing wrong with
+// AwaitStartupCheck returns once a majority of the voters has found nothing wrong with
 // this disk. No election or write could have used it any sooner. A sole voter may
 // be an old state of one that has peers by now, so it listens for them as a founder
 // does. It calls link with the members to greet, and again if it applies a change to them.
-func (j *Joiner) AwaitVetting(ctx context.Context, w *witness.Witness, link func(Roster)) error {
+func (j *Joiner) AwaitStartupCheck(ctx context.Context, w *witness.Witness, link func(Roster)) error {
 	if j.Alone() { // the log may know better than the file
 		if _, err := j.applyMemberChanges(ctx); err != nil {
 			return err
@@ -78,7 +78,7 @@ func (j *Joiner) AwaitVetting(ctx context.Context, w *witness.Witness, link func
 			complaints.make(j.whyNoMajority(answers, passes, needed))
 			inquired = time.Now()
 		}
-		if !wait.Sleep(ctx, vettingPoll) {
+		if !wait.Sleep(ctx, startupCheckPoll) {
 			return context.Cause(ctx)
 		}
 	}
@@ -88,7 +88,7 @@ func (j *Joiner) AwaitVetting(ctx context.Context, w *witness.Witness, link func
 func (j *Joiner) grace(known Roster) (longest time.Duration) {
 	const trips = 4
 	for _, m := range known.Members {
-		longest = max(longest, j.network.Stretch(peer.Address{Member: m.ID}, vettingGrace, trips))
+		longest = max(longest, j.network.Stretch(peer.Address{Member: m.ID}, startupCheckGrace, trips))
 	}
 	return longest
 }
@@ -120,8 +120,8 @@ func (j *Joiner) askPassers(ctx context.Context, w *witness.Witness) []answer {
 			to, _ := j.network.Directory.Address(id) // a peer that has left has none, and the call fails
 			ctx, cancel := context.WithTimeout(ctx, j.callTimeout(to.URL))
 			defer cancel()
-			if reply, err := j.network.Call(ctx, to, peer.CallStanding, nil); err == nil {
-				_ = json.Unmarshal(reply, &answers[i].Standing) // a malformed one lists nobody
+			if reply, err := j.network.Call(ctx, to, peer.CallNodeStatus, nil); err == nil {
+				_ = json.Unmarshal(reply, &answers[i].NodeStatus) // a malformed one lists nobody
 			}
 		})
 	}

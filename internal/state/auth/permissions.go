@@ -12,27 +12,27 @@ type Subject struct {
 	Role bool
 }
 
-// Rights are what one caller may do in one state, for checks that are repeated
+// Permissions are what one caller may do in one state, for checks that are repeated
 // for as long as a stream is open.
-type Rights struct {
+type Permissions struct {
 	// Lasting stands for the same caller in later states. It does not expire
 	// with a token, but ends when a change to the user would have ended the token.
 	Lasting Credential
 	caller  *Principal
 }
 
-// RightsOf returns what a credential that has just passed a query may do in r.
+// PermissionsOf returns what a credential that has just passed a query may do in r.
 // That query may have been answered by a peer, from a state with sessions that
 // r lacks. So of a token only the claim is checked here.
-func RightsOf(r backend.Reader, c Credential) (Rights, error) {
+func PermissionsOf(r backend.Reader, c Credential) (Permissions, error) {
 	p, err := identifyBy(r, c, settings.claimantIn)
 	if err != nil {
-		return Rights{}, err
+		return Permissions{}, err
 	}
 	if c.Token != "" && p.exists {
 		c = Credential{CommonName: p.name, seal: p.seal}
 	}
-	return Rights{Lasting: c, caller: p}, nil
+	return Permissions{Lasting: c, caller: p}, nil
 }
 
 func (a settings) claimantIn(token string) (*Principal, error) {
@@ -43,14 +43,14 @@ func (a settings) claimantIn(token string) (*Principal, error) {
 }
 
 // MayRead authorises reading or watching a range in etcd's notation.
-func (r Rights) MayRead(key, end []byte) error { return r.caller.MayRead(key, end) }
+func (r Permissions) MayRead(key, end []byte) error { return r.caller.MayRead(key, end) }
 
-// Holder returns whose rights they are. The name is empty while authentication is off.
-func (r Rights) Holder() (name string, root bool) { return r.caller.name, r.caller.root }
+// Holder returns whose permissions they are. The name is empty while authentication is off.
+func (r Permissions) Holder() (name string, root bool) { return r.caller.name, r.caller.root }
 
-// Sources yields the user and the roles that the rights come from. The caller
+// Sources yields the user and the roles that the permissions come from. The caller
 // cannot lose the right to read until [Apply] names one of these, or everybody.
-func (r Rights) Sources(yield func(Subject) bool) {
+func (r Permissions) Sources(yield func(Subject) bool) {
 	if r.caller == nil || r.caller.name == "" || !yield(Subject{Name: r.caller.name}) {
 		return
 	}
@@ -61,7 +61,7 @@ func (r Rights) Sources(yield func(Subject) bool) {
 	}
 }
 
-// A Summary is the part of [Rights] that passes between replicas: whose they are, and not what they allow.
+// A Summary is the part of [Permissions] that passes between replicas: whose they are, and not what they allow.
 type Summary struct {
 	Token, CommonName, Seal string
 	User                    string
@@ -69,7 +69,7 @@ type Summary struct {
 }
 
 // Summary describes r.
-func (r Rights) Summary() Summary {
+func (r Permissions) Summary() Summary {
 	s := Summary{Token: r.Lasting.Token, CommonName: r.Lasting.CommonName, Seal: r.Lasting.seal}
 	if r.caller != nil {
 		s.User, s.Roles = r.caller.name, r.caller.roles
@@ -77,9 +77,9 @@ func (r Rights) Summary() Summary {
 	return s
 }
 
-// Rights returns rights with the same lasting credential and sources, which allow nothing.
-func (s Summary) Rights() Rights {
-	return Rights{
+// Permissions returns permissions with the same lasting credential and sources, which allow nothing.
+func (s Summary) Permissions() Permissions {
+	return Permissions{
 		Lasting: Credential{Token: s.Token, CommonName: s.CommonName, seal: s.Seal},
 		caller:  &Principal{name: s.User, roles: s.Roles},
 	}

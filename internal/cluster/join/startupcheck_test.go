@@ -31,7 +31,7 @@ func startVetting(t *testing.T, members ...state.Member) (*witness.Witness, func
 	return w, func(limit time.Duration) error {
 		ctx, cancel := context.WithTimeout(t.Context(), limit)
 		defer cancel()
-		return j.AwaitVetting(ctx, w, func(Roster) {})
+		return j.AwaitStartupCheck(ctx, w, func(Roster) {})
 	}
 }
 
@@ -40,13 +40,13 @@ func TestOnlyVotersVouchForADisk(t *testing.T) {
 	w, vet := startVetting(t, state.Member{ID: 1}, state.Member{ID: 2}, state.Member{ID: 3}, state.Member{ID: 4, Learner: true})
 	w.PassedBy(4)
 	w.PassedBy(5) // no member at all
-	if err := vet(2 * vettingGrace); !errors.Is(err, context.DeadlineExceeded) {
+	if err := vet(2 * startupCheckGrace); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("with no voter's pass, the vetting gave %v", err)
 	}
 	w.PassedBy(2)
 	began := time.Now()
 	storetest.Must(t, vet(time.Minute))
-	if took := time.Since(began); took < vettingGrace {
+	if took := time.Since(began); took < startupCheckGrace {
 		t.Errorf("it waited only %v for the third voter", took)
 	}
 }

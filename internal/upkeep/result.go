@@ -7,20 +7,20 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 )
 
-// A verdict is what the ballots for one audit add up to.
-type verdict struct {
+// An auditResult is what the hashes for one audit add up to.
+type auditResult struct {
 	// decided is set if the voters have settled that hash is the right one.
 	decided bool
 	hash    uint64
 	// differing lists those whose hash is not this replica's, and opposed the voters among them.
 	differing, opposed []uint64
-	// mixed is set if the ballots come from more than one build.
+	// mixed is set if the hashes come from more than one build.
 	mixed bool
 	// favoured is set if most of the voters have hash, and not as known copies of one file. Among mixed builds that is all that can be had.
 	favoured bool
-	// complete is set once no ballot is still to come.
+	// complete is set once no hash is still to come.
 	complete bool
-	// awaited is set if a voter that is up has given no ballot.
+	// awaited is set if a voter that is up has given no hash.
 	awaited bool
 }
 
@@ -39,17 +39,17 @@ func prevails(hash uint64, witnesses map[witness]bool, silent int) bool {
 	return 2*count > len(witnesses)+silent
 }
 
-// judge counts the ballots, among which an outdated one stands for a member
+// judge counts the hashes, among which an outdated one stands for a member
 // that has not given one. A hash wins with a majority of the witnesses. It also
 // needs a majority of the voters, or the losers would take the quorum with them.
 //
 // Between two builds nothing says which is right, however many run each. So a
 // disagreement among mixed builds is never decided.
-func judge(own raftnode.Ballot, ballots map[uint64]raftnode.Ballot, voters []uint64) verdict {
-	v := verdict{complete: true}
+func judge(own raftnode.StateHash, hashes map[uint64]raftnode.StateHash, voters []uint64) auditResult {
+	v := auditResult{complete: true}
 	voterCount, witnesses, silent := map[uint64]int{}, map[witness]bool{}, len(voters)
-	for _, id := range slices.Sorted(maps.Keys(ballots)) {
-		b, votes := ballots[id], slices.Contains(voters, id)
+	for _, id := range slices.Sorted(maps.Keys(hashes)) {
+		b, votes := hashes[id], slices.Contains(voters, id)
 		if b.Index != own.Index {
 			v.complete, v.awaited = false, v.awaited || votes
 			continue

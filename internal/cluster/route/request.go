@@ -16,30 +16,30 @@ import (
 // one on which no client sends a write again.
 var ErrUnknown = rpctypes.ErrGRPCTimeout
 
-// An Errand is work that only the leader can do, and that must not be done twice.
-type Errand struct {
+// A Request is work that only the leader can do, and that must not be done twice.
+type Request struct {
 	// Here does it on the leader, and There asks the next hop to.
 	Here  func(context.Context) error
 	There func(context.Context, peer.Address) error
-	// Patience, if set, limits the search for a leader that takes the work.
-	Patience time.Duration
+	// Timeout, if set, limits the search for a leader that takes the work.
+	Timeout time.Duration
 }
 
-// A Courier takes errands and queries to whoever leads.
-type Courier struct {
+// A Forwarder takes requests and queries to whoever leads.
+type Forwarder struct {
 	Routes *Table
 	// Life ends when the replica stops.
 	Life            context.Context
 	ElectionTimeout time.Duration
 }
 
-// Run tries an errand until it is done, fails or ctx ends. It takes one way at a time, and
+// Run tries a request until it is done, fails or ctx ends. It takes one way at a time, and
 // the next only after a definite refusal. It returns ErrGRPCNoLeader only if nothing has happened.
-func (c Courier) Run(ctx context.Context, e Errand) error {
+func (c Forwarder) Run(ctx context.Context, e Request) error {
 	began, tries := time.Now(), 0
 	attempt := func(way Route, valid context.Context) (err error) {
 		tries++
-		switch relay, relayed := c.Routes.relayForErrand(way, tries, time.Since(began)); {
+		switch relay, relayed := c.Routes.relayForRequest(way, tries, time.Since(began)); {
 		case way.Leading:
 			err = e.Here(ctx)
 		case relayed:
@@ -57,11 +57,11 @@ func (c Courier) Run(ctx context.Context, e Errand) error {
 		}
 		return err
 	}
-	return c.retry(ctx, attempt, Refused, func() bool { return e.Patience > 0 && time.Since(began) > e.Patience })
+	return c.retry(ctx, attempt, Refused, func() bool { return e.Timeout > 0 && time.Since(began) > e.Timeout })
 }
 
 // retry is the one loop that sends anything to the leader again. It returns ErrGRPCNoLeader once it gives up.
-func (c Courier) retry(ctx context.Context, attempt func(Route, context.Context) error, again func(error) bool, overdue func() bool) error {
+func (c Forwarder) retry(ctx context.Context, attempt func(Route, context.Context) error, again func(error) bool, overdue func() bool) error {
 	for {
 		way, valid := c.Routes.Get()
 		err := attempt(way, valid)

@@ -21,45 +21,45 @@ import (
 
 // greeting opens a link.
 type greeting struct {
-	witness.Testimony
+	witness.CounterReport
 	// Since is an index at which the sender was a member.
 	Since    uint64
 	PeerURLs []string
-	// Refill marks a second link, which carries old entries for a while, or nothing. Its end says nothing about the sender.
-	Refill bool `json:"Feed,omitempty"`
-	// Unpacks says that the sender can take packed entries, as earlier versions cannot.
+	// CatchUp marks a second link, which carries old entries for a while, or nothing. Its end says nothing about the sender.
+	CatchUp bool `json:"Feed,omitempty"`
+	// Unpacks says that the sender can take compressed entries, as earlier versions cannot.
 	Unpacks bool `json:",omitempty"`
 	// History is the sender's. The third release sends none.
 	History epoch.History `json:",omitzero"`
 	Place   health.Place  `json:",omitzero"`
 }
 
-// verdict is the answer to a greeting. The sender acts on it, so one on a
+// greetingReply is the answer to a greeting. The sender acts on it, so one on a
 // greeting from a process that has since died does no harm.
-type verdict string
+type greetingReply string
 
 const (
-	verdictWelcome    verdict = "welcome"
-	verdictRolledBack verdict = "rolled back"
-	verdictReplaced   verdict = "replaced"
-	verdictRemoved    verdict = "removed"
-	verdictTwin       verdict = "twin"
-	// verdictFell is verdictRolledBack, unless the sender's log has grown since its greeting.
-	verdictFell verdict = "fell"
-	// verdictForked opens no link, and has the two exchange their sides: see package fork.
-	verdictForked verdict = "forked"
+	replyWelcome    greetingReply = "welcome"
+	replyRolledBack greetingReply = "rolled back"
+	replyReplaced   greetingReply = "replaced"
+	replyRemoved    greetingReply = "removed"
+	replyTwin       greetingReply = "twin"
+	// replyFell is replyRolledBack, unless the sender's log has grown since its greeting.
+	replyFell greetingReply = "fell"
+	// replyForked opens no link, and has the two exchange their sides: see package fork.
+	replyForked greetingReply = "forked"
 )
 
 // err returns why a node cannot go on after this verdict, or nil.
-func (v verdict) err(by uint64) error {
+func (v greetingReply) err(by uint64) error {
 	switch v {
-	case verdictWelcome:
+	case replyWelcome:
 		return nil
-	case verdictRemoved:
+	case replyRemoved:
 		return ErrRemoved
-	case verdictReplaced:
+	case replyReplaced:
 		return &store.Doubt{Reason: "another disk has taken this member's place"}
-	case verdictTwin:
+	case replyTwin:
 		return &store.Doubt{Reason: fmt.Sprintf("peer %x hears from another process with this member's ID: one disk is a copy of the other", by)}
 	default:
 		return witness.RolledBack(by)
@@ -67,14 +67,14 @@ func (v verdict) err(by uint64) error {
 }
 
 // membership says whether a member that was listed at some time still is.
-func membership(members []state.Member, id uint64, peerURLs []string) verdict {
+func membership(members []state.Member, id uint64, peerURLs []string) greetingReply {
 	if _, ok := findMember(members, id); ok {
-		return verdictWelcome
+		return replyWelcome
 	}
 	if _, ok := memberAt(members, peerURLs); ok {
-		return verdictReplaced
+		return replyReplaced
 	}
-	return verdictRemoved
+	return replyRemoved
 }
 
 // A greeter opens links and answers those of its peers. Each end vets the other's disk.
@@ -94,16 +94,16 @@ func (g *greeter) greet(ctx context.Context, to peer.Address, hello greeting) (*
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
-	hello.Testimony = n.witness.Testify(conn.Remote.Member)
+	hello.CounterReport = n.witness.Report(conn.Remote.Member)
 	hello.History = n.Store.History().Undigested()
-	var answer verdict
+	var answer greetingReply
 	if err = peer.WriteJSON(conn, hello); err == nil {
-		answer, err = peer.ReadJSON[verdict](conn)
+		answer, err = peer.ReadJSON[greetingReply](conn)
 	}
-	if answer == verdictFell && n.witness.Stale(hello.Testimony) {
+	if answer == replyFell && n.witness.Stale(hello.CounterReport) {
 		err = errors.New("the greeting was out of date")
 	}
-	if answer == verdictForked {
+	if answer == replyForked {
 		listed, _ := n.links.address(to.Member)
 		n.forks.Examine(ctx, peer.Address{URL: cmp.Or(to.URL, listed.URL), Member: to.Member})
 		err = errors.New("the peer has another history, or waits for an operator to choose between two")
@@ -136,7 +136,7 @@ func (g *greeter) yield(why error) {
 func (g *greeter) consult() {
 	n := g.node
 	urls, hello := slices.DeleteFunc(n.joiner.Informants(), func(url string) bool { return !n.trusts(url) }), g.greeting()
-	hello.Refill = true
+	hello.CatchUp = true
 	var greetings sync.WaitGroup
 	for _, url := range urls {
 		greetings.Go(func() {
@@ -164,54 +164,54 @@ func (g *greeter) answer(ctx context.Context, conn *peer.Conn) (greeting, bool) 
 	}
 	// Counters and members of two histories say nothing about each other.
 	if hello.History.Last != 0 && n.forks.Bars(from, hello.Since, hello.History) {
-		_ = peer.WriteJSON(conn, verdictForked) // or it greets again
+		_ = peer.WriteJSON(conn, replyForked) // or it greets again
 		return greeting{}, false
 	}
 	// The third release names no history. It gets no link in a standoff, nor once the version is raised, however far behind this file is.
 	third := hello.History.Last == 0
 	barred := third && (conn.OutdatedStranger() || n.forks.InStandoff())
-	if err := n.witness.Check(from, hello.Testimony); err != nil && !barred {
+	if err := n.witness.Check(from, hello.CounterReport); err != nil && !barred {
 		g.yield(err)
 		return greeting{}, false
 	}
 	answer := g.listed(from, hello)
 	switch {
-	case answer != verdictWelcome && n.writer.unsavedChange.Load() != 0:
+	case answer != replyWelcome && n.writer.unsavedChange.Load() != 0:
 		return greeting{}, false // it would leave, and a crash could make this node need it again
-	case (barred || third && answer != verdictWelcome) && n.forks.MeetStranger(ctx, from, hello.Since, hello.PeerURLs),
-		barred && answer == verdictWelcome:
+	case (barred || third && answer != replyWelcome) && n.forks.MeetStranger(ctx, from, hello.Since, hello.PeerURLs),
+		barred && answer == replyWelcome:
 		return greeting{}, false
-	case answer != verdictWelcome:
-	case n.witness.RolledBack(from, hello.Testimony):
-		answer = verdictRolledBack
-	case !hello.Refill && n.witness.Fell(from, hello.Testimony): // reports on the main link overtake a refill's greeting
-		answer = verdictFell
+	case answer != replyWelcome:
+	case n.witness.RolledBack(from, hello.CounterReport):
+		answer = replyRolledBack
+	case !hello.CatchUp && n.witness.Fell(from, hello.CounterReport): // reports on the main link overtake a catch-up's greeting
+		answer = replyFell
 	case n.inlets.hasTwin(ctx, from, hello):
-		answer = verdictTwin
+		answer = replyTwin
 	}
 	err = peer.WriteJSON(conn, answer)
 	_ = conn.SetDeadline(time.Time{})
-	return hello, err == nil && answer == verdictWelcome
+	return hello, err == nil && answer == replyWelcome
 }
 
 // listed checks a peer against the applied membership, if that is new enough to tell.
-func (g *greeter) listed(id uint64, hello greeting) verdict {
+func (g *greeter) listed(id uint64, hello greeting) greetingReply {
 	known := g.node.peers.membership.Load()
 	if known == nil || known.index < hello.Since {
-		return verdictWelcome
+		return replyWelcome
 	}
 	return membership(known.members, id, hello.PeerURLs)
 }
 
-// awaitVetting opens the links, and returns once enough peers have welcomed them.
-func (g *greeter) awaitVetting() error {
+// awaitStartupCheck opens the links, and returns once enough peers have welcomed them.
+func (g *greeter) awaitStartupCheck() error {
 	n := g.node
 	n.tasks.Go(func() {
 		for wait.Beat(n.ctx, consultInterval) {
 			g.consult()
 		}
 	})
-	err := n.joiner.AwaitVetting(n.ctx, n.witness, func(known join.Roster) {
+	err := n.joiner.AwaitStartupCheck(n.ctx, n.witness, func(known join.Roster) {
 		if known.Index != 0 {
 			n.peers.membership.Store(&roster{known.Members, known.Index})
 		}
