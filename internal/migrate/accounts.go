@@ -8,6 +8,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"google.golang.org/protobuf/proto"
@@ -18,66 +20,75 @@ import (
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
-func (m *Migration) stamp(ctx context.Context) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookLimit)
-	defer cancel()
-	return m.etcd.Stamp(ctx)
+// An accountCopier copies etcd's users and roles.
+type accountCopier struct {
+	*mirror
+	// seenStamp is one that etcd's users and roles have had.
+	seenStamp atomic.Uint64
+	// mu is held while the mirror's are read and changed.
+	mu sync.Mutex
 }
 
-func (m *Migration) copyPermissions(ctx context.Context) error {
-	stamp, err := m.stamp(ctx)
-	if err != nil || stamp <= m.record.Load().Rights {
+func (a *accountCopier) stamp(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookLimit)
+	defer cancel()
+	return a.etcd.Stamp(ctx)
+}
+
+func (a *accountCopier) copyPermissions(ctx context.Context) error {
+	stamp, err := a.stamp(ctx)
+	if err != nil || stamp <= a.record.Load().Rights {
 		return err
 	}
-	m.seenStamp.Store(stamp)
+	a.seenStamp.Store(stamp)
 	ctx, cancel := context.WithTimeout(ctx, permissionsLimit)
 	defer cancel()
-	theirs, err := m.etcd.Rights(ctx)
+	theirs, err := a.etcd.Rights(ctx)
 	if err != nil {
 		return err
 	}
-	return m.storeAccounts(ctx, theirs, false)
+	return a.storeAccounts(ctx, theirs, false)
 }
 
 // copyPasswords does not wait for copyPermissions, which gets nowhere while users or roles keep changing.
-func (m *Migration) copyPasswords(ctx context.Context) error {
-	if r := m.record.Load(); r.Passwords >= max(r.Rights, m.seenStamp.Load()) {
+func (a *accountCopier) copyPasswords(ctx context.Context) error {
+	if r := a.record.Load(); r.Passwords >= max(r.Rights, a.seenStamp.Load()) {
 		return nil
 	}
-	return m.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return m.storeAccountsOf(ctx, s) })
+	return a.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return a.storeAccountsOf(ctx, s) })
 }
 
-func (m *Migration) storeAccountsOf(ctx context.Context, s backup.EtcdSnapshot) error {
+func (a *accountCopier) storeAccountsOf(ctx context.Context, s backup.EtcdSnapshot) error {
 	theirs, err := s.Accounts()
 	if err != nil {
 		return err
 	}
-	return m.storeAccounts(ctx, theirs, true)
+	return a.storeAccounts(ctx, theirs, true)
 }
 
 // storeAccounts gives the mirror etcd's users and roles, unless it has newer ones. They are whole if they come from a snapshot.
-func (m *Migration) storeAccounts(ctx context.Context, theirs auth.Accounts, whole bool) error {
-	m.accounting.Lock()
-	defer m.accounting.Unlock()
-	own, err := m.ownAccounts()
+func (a *accountCopier) storeAccounts(ctx context.Context, theirs auth.Accounts, whole bool) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own, err := a.ownAccounts()
 	stamp := etcd.StampOf(theirs)
 	if err != nil || stamp < etcd.StampOf(own.Accounts) {
 		return err
 	}
 	if theirs.Enabled && !own.Enabled {
-		if err := m.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's permissions to anyone
-			return cmp.Or(m.recopy(ctx), err)
+		if err := a.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's permissions to anyone
+			return cmp.Or(a.recopy(ctx), err)
 		}
 	}
 	if !whole {
 		own.complete(theirs)
 	}
 	for _, part := range own.changesTo(theirs) {
-		if err := m.opts.Propose(ctx, state.MirrorAccounts(part)); err != nil {
+		if err := a.opts.Propose(ctx, state.MirrorAccounts(part)); err != nil {
 			return err
 		}
 	}
-	return m.update(ctx, func(r *state.Migration) error {
+	return a.update(ctx, func(r *state.Migration) error {
 		if r.Rights = stamp; whole {
 			r.Passwords = stamp
 		}
@@ -92,8 +103,8 @@ type roster struct {
 	roles         map[string]*authpb.Role
 }
 
-func (m *Migration) ownAccounts() (r roster, err error) {
-	view := m.pin()
+func (a *accountCopier) ownAccounts() (r roster, err error) {
+	view := a.pin()
 	defer view.Release()
 	r.users, r.roles = map[string]*authpb.User{}, map[string]*authpb.Role{}
 	r.Enabled, r.Revision, err = auth.Export(view,

@@ -21,13 +21,20 @@ const pageBytes = 1 << 20
 // Compared counts what was found to be the same in both stores.
 type Compared struct{ Keys, Leases, Users, Roles int }
 
+// A comparer checks that the mirror equals etcd.
+type comparer struct {
+	*mirror
+	leases   *leaseCopier
+	accounts *accountCopier
+}
+
 // compare reads both stores through. etcd's own hash of its keys would hold up its writes for as long as that takes.
-func (m *Migration) compare(ctx context.Context) (c Compared, err error) {
-	if phase := m.record.Load().Phase; phase != state.Following {
+func (cm *comparer) compare(ctx context.Context) (c Compared, err error) {
+	if phase := cm.record.Load().Phase; phase != state.Following {
 		return c, fmt.Errorf("the migration is %s, and not following etcd", phaseNames[phase])
 	}
 	for from := []byte{0}; from != nil; {
-		keys, next, err := m.comparePage(ctx, from)
+		keys, next, err := cm.comparePage(ctx, from)
 		if errors.Is(err, rpctypes.ErrGRPCCompacted) && wait.Sleep(ctx, retryPause) { // since the mirror's revision
 			continue
 		} else if err != nil {
@@ -35,21 +42,21 @@ func (m *Migration) compare(ctx context.Context) (c Compared, err error) {
 		}
 		c.Keys, from = c.Keys+keys, next
 	}
-	if c.Users, c.Roles, err = m.compareAccounts(ctx); err != nil {
+	if c.Users, c.Roles, err = cm.compareAccounts(ctx); err != nil {
 		return c, err
 	}
-	m.leasing.Lock()
-	defer m.leasing.Unlock()
-	c.Leases, err = m.copyLeases(ctx, true)
+	cm.leases.mu.Lock()
+	defer cm.leases.mu.Unlock()
+	c.Leases, err = cm.leases.copyLeases(ctx, true)
 	return c, err
 }
 
 // comparePage compares some keys, at the mirror's newest revision. It returns how many, and where the next page starts, if there is one.
-func (m *Migration) comparePage(ctx context.Context, from []byte) (keys int, next []byte, _ error) {
+func (cm *comparer) comparePage(ctx context.Context, from []byte) (keys int, next []byte, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
 	request := &pb.RangeRequest{Key: from, RangeEnd: []byte{0}}
-	piece, err := m.ownPage(ctx, request, pageBytes)
+	piece, err := cm.ownPage(ctx, request, pageBytes)
 	var own pb.RangeResponse
 	if err == nil {
 		err = proto.Unmarshal(piece.Keys, &own)
@@ -61,7 +68,7 @@ func (m *Migration) comparePage(ctx context.Context, from []byte) (keys int, nex
 		next = append(own.Kvs[len(own.Kvs)-1].Key, 0)
 		request.RangeEnd = next
 	}
-	theirs, err := etcd.Call[*pb.RangeResponse](ctx, m.etcd, request)
+	theirs, err := etcd.Call[*pb.RangeResponse](ctx, cm.etcd, request)
 	for i := 0; err == nil && i < max(len(own.Kvs), len(theirs.Kvs)); i++ {
 		if i >= min(len(own.Kvs), len(theirs.Kvs)) || !proto.Equal(own.Kvs[i], theirs.Kvs[i]) {
 			err = fmt.Errorf("the stores differ at revision %d: etcd has %s, and this cluster has %s. Check etcd with `etcdctl endpoint hashkv --cluster`, and begin again with empty replicas",
@@ -72,8 +79,8 @@ func (m *Migration) comparePage(ctx context.Context, from []byte) (keys int, nex
 }
 
 // ownPage returns at least one key, unless there is none.
-func (m *Migration) ownPage(ctx context.Context, request *pb.RangeRequest, room int) (state.Piece, error) {
-	view := m.pin()
+func (cm *comparer) ownPage(ctx context.Context, request *pb.RangeRequest, room int) (state.Piece, error) {
+	view := cm.pin()
 	defer view.Release()
 	for {
 		piece, err := new(state.Querier).Scan(ctx, view, state.Server, request, state.Cursor{}, state.Room{Keys: make([]byte, 0, room)})
@@ -92,15 +99,15 @@ func describe(kvs []*mvccpb.KeyValue) string {
 	return fmt.Sprintf("%.100q (version %d, of revision %d, with %d bytes and lease %x)", kv.Key, kv.Version, kv.ModRevision, len(kv.Value), kv.Lease)
 }
 
-func (m *Migration) compareAccounts(ctx context.Context) (users, roles int, _ error) {
-	theirs, err := m.etcd.Rights(ctx)
+func (cm *comparer) compareAccounts(ctx context.Context) (users, roles int, _ error) {
+	theirs, err := cm.etcd.Rights(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
-	if !m.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= etcd.StampOf(theirs) }) {
+	if !cm.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= etcd.StampOf(theirs) }) {
 		return 0, 0, errors.New("etcd's last change of users or roles has not been copied yet")
 	}
-	own, err := m.ownAccounts()
+	own, err := cm.accounts.ownAccounts()
 	if err != nil {
 		return 0, 0, err
 	}

@@ -1,14 +1,12 @@
 package migrate
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"os"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -18,106 +16,81 @@ import (
 )
 
 // copySnapshot brings the mirror up to a new snapshot, from wherever it has got to, and then through the changes that came meanwhile.
-func (m *Migration) copySnapshot(ctx context.Context) error {
-	defer m.progress.fetched(0, 0)
+func (k *keyCopier) copySnapshot(ctx context.Context) error {
+	defer k.progress.fetched(0, 0)
 	asking, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
-	revision, err := m.etcd.Revision(asking)
-	if m.progress.sawRevision(revision); err != nil {
+	revision, err := k.etcd.Revision(asking)
+	if k.progress.sawRevision(revision); err != nil {
 		return err
 	}
-	later, err := m.beginSpool(ctx, revision+1)
+	later, err := k.beginSpool(ctx, revision+1)
 	if err != nil {
 		return err
 	}
 	defer later.close()
-	err = m.withSnapshot(ctx, m.progress.fetched, func(s backup.EtcdSnapshot) error {
-		if err := m.storeAccountsOf(ctx, s); err != nil { // first, since they protect the keys
+	err = k.withSnapshot(ctx, k.progress.fetched, func(s backup.EtcdSnapshot) error {
+		if err := k.accounts.storeAccountsOf(ctx, s); err != nil { // first, since they protect the keys
 			return err
 		}
-		if err := m.copyCompacted(ctx, s); err != nil {
+		if err := k.copyCompacted(ctx, s); err != nil {
 			return err
 		}
-		return m.copyHistory(ctx, func(from state.Position, visit func(state.Change) error) error {
+		return k.copyHistory(ctx, func(from state.Position, visit func(state.Change) error) error {
 			return s.Changes(from, math.MaxInt64, visit)
 		})
 	})
 	if err != nil {
 		return err
 	}
-	if err := m.copyHistory(ctx, later.replay); err != nil {
+	if err := k.copyHistory(ctx, later.replay); err != nil {
 		return err
 	}
-	m.opts.Logger.Info("copied a snapshot of etcd, and following it", "revision", m.mark().Revision)
-	return m.update(ctx, func(r *state.Migration) error { r.Phase = state.Following; return nil })
-}
-
-// scratchFile has no name, so no crash leaves it behind.
-func (m *Migration) scratchFile() (*os.File, error) {
-	file, err := os.CreateTemp(m.opts.Store.Dir.Path(), "etcd-*.tmp")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-func (m *Migration) withSnapshot(ctx context.Context, progress func(received, total int64), read func(backup.EtcdSnapshot) error) error {
-	file, err := m.scratchFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	buffer := bufio.NewWriterSize(file, entryBytes)
-	if err := cmp.Or(m.etcd.Snapshot(ctx, buffer, progress), buffer.Flush()); err != nil {
-		return fmt.Errorf("fetch a snapshot: %w", err)
-	}
-	return backup.ReadEtcd(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), read)
+	k.opts.Logger.Info("copied a snapshot of etcd, and following it", "revision", k.mark().Revision)
+	return k.update(ctx, func(r *state.Migration) error { r.Phase = state.Following; return nil })
 }
 
 // copyCompacted copies what is left of the revisions up to the snapshot's floor, if the mirror lacks any before that one.
 // They have gaps, so none shows until the mirror can be compacted there too.
-func (m *Migration) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) error {
+func (k *keyCopier) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) error {
 	floor := s.Floor()
-	err := m.update(ctx, func(r *state.Migration) error {
+	err := k.update(ctx, func(r *state.Migration) error {
 		if floor < r.Floor {
 			return errors.New("the snapshot is older than one that was copied from before")
 		}
 		r.Floor = floor
 		return nil
 	})
-	if err != nil || floor <= m.mark().Revision+1 {
+	if err != nil || floor <= k.mark().Revision+1 {
 		return err
 	}
-	next, err := m.next()
+	next, err := k.next()
 	if err != nil {
 		return err
 	}
-	hidden := loader{m: m}
+	hidden := loader{keys: k}
 	add := func(c state.Change) error { return hidden.add(ctx, c) }
 	if err := cmp.Or(s.Changes(next, next.Revision, add), hidden.flush(ctx, 0)); err != nil {
 		return err
 	}
 	if next.Revision < floor { // or an earlier try has done this
-		if err := m.deleteOutdated(ctx, s); err != nil {
+		if err := k.deleteOutdated(ctx, s); err != nil {
 			return err
 		}
 	}
 	if err := cmp.Or(s.Changes(state.Position{Revision: next.Revision + 1}, floor, add), hidden.flush(ctx, 0)); err != nil {
 		return err
 	}
-	if next, err = m.next(); err != nil {
+	if next, err = k.next(); err != nil {
 		return err
 	}
-	return m.opts.Propose(ctx, state.Mirrored{From: next, Show: floor, Compact: true}.Encode())
+	return k.opts.Propose(ctx, state.Mirrored{From: next, Show: floor, Compact: true}.Encode())
 }
 
 // deleteOutdated deletes, below the snapshot's floor, each key whose last put the snapshot no longer has.
 // If that key was deleted, the deletion is gone too. If it was put again, that is still to come.
-func (m *Migration) deleteOutdated(ctx context.Context, s backup.EtcdSnapshot) error {
-	view := m.pin()
+func (k *keyCopier) deleteOutdated(ctx context.Context, s backup.EtcdSnapshot) error {
+	view := k.pin()
 	next, _, nextErr := state.NextMirrored(view)
 	var deletions []state.Change
 	err := state.EachMirrored(view, func(key []byte, last state.Position) error {
@@ -130,16 +103,16 @@ func (m *Migration) deleteOutdated(ctx context.Context, s backup.EtcdSnapshot) e
 	if view.Release(); cmp.Or(nextErr, err) != nil {
 		return cmp.Or(nextErr, err)
 	}
-	return m.store(ctx, deletions, 0)
+	return k.store(ctx, deletions, 0)
 }
 
 // copyHistory copies and shows the changes that the mirror lacks, of a source that has whole revisions.
-func (m *Migration) copyHistory(ctx context.Context, source func(from state.Position, visit func(state.Change) error) error) error {
-	next, err := m.next()
+func (k *keyCopier) copyHistory(ctx context.Context, source func(from state.Position, visit func(state.Change) error) error) error {
+	next, err := k.next()
 	if err != nil {
 		return err
 	}
-	shown := loader{m: m, shows: true}
+	shown := loader{keys: k, shows: true}
 	err = source(next, func(c state.Change) error {
 		if at := c.Position(); at != next && (next.Place == 0 || at != state.Position{Revision: next.Revision + 1}) {
 			return fmt.Errorf("etcd's history has a gap at revision %d: compact etcd past that one", next.Revision)
@@ -155,7 +128,7 @@ func (m *Migration) copyHistory(ctx context.Context, source func(from state.Posi
 
 // A loader gathers a commit's worth of changes while it stores the last.
 type loader struct {
-	m       *Migration
+	keys    *keyCopier
 	shows   bool
 	changes []state.Change
 	bytes   int
@@ -181,7 +154,7 @@ func (l *loader) start(ctx context.Context, whole int64) error {
 	err := l.settle()
 	if err == nil {
 		l.storing = storing
-		go func() { storing <- l.m.store(ctx, changes, whole) }()
+		go func() { storing <- l.keys.store(ctx, changes, whole) }()
 	}
 	return err
 }

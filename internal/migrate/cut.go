@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,30 +20,39 @@ const cutBits = 20
 
 var errAccountsChanged = errors.New("etcd's users or roles have just changed: try again")
 
-func (m *Migration) fenceID(cut uint32) uint64 {
-	return m.opts.Store.Identity().Cluster<<cutBits | uint64(cut)
+// A cutter fences etcd, and has this cluster take over.
+type cutter struct {
+	*mirror
+	leases   *leaseCopier
+	comparer *comparer
+	// mu lets one order run at a time.
+	mu sync.Mutex
+}
+
+func (c *cutter) fenceID(cut uint32) uint64 {
+	return c.opts.Store.Identity().Cluster<<cutBits | uint64(cut)
 }
 
 // prepare makes every check that needs no fence.
-func (m *Migration) prepare(ctx context.Context, order Order) (Compared, error) {
-	if err := m.requireAlarms(ctx); err != nil {
+func (c *cutter) prepare(ctx context.Context, order Order) (Compared, error) {
+	if err := c.requireAlarms(ctx); err != nil {
 		return Compared{}, err
 	}
 	if order.IgnoreClients {
-		return m.compare(ctx)
+		return c.comparer.compare(ctx)
 	}
 	const unknown = "cannot tell whether etcd has other clients: %w. If it has none, add --ignore-clients"
-	before, err := m.etcd.Traffic(ctx)
+	before, err := c.etcd.Traffic(ctx)
 	if err != nil {
 		return Compared{}, fmt.Errorf(unknown, err)
 	}
 	began := time.Now()
-	compared, err := m.compare(ctx)
+	compared, err := c.comparer.compare(ctx)
 	if err != nil {
 		return compared, err
 	}
 	wait.Sleep(ctx, quietTime-time.Since(began))
-	after, err := m.etcd.Traffic(ctx)
+	after, err := c.etcd.Traffic(ctx)
 	if err != nil {
 		return compared, fmt.Errorf(unknown, err)
 	}
@@ -53,8 +63,8 @@ func (m *Migration) prepare(ctx context.Context, order Order) (Compared, error) 
 }
 
 // requireAlarms fails unless etcd's alarms are exactly these fences. With etcd 3.5, clearing any other would end the fence too.
-func (m *Migration) requireAlarms(ctx context.Context, fences ...uint64) error {
-	alarms, err := m.etcd.Alarms(ctx)
+func (c *cutter) requireAlarms(ctx context.Context, fences ...uint64) error {
+	alarms, err := c.etcd.Alarms(ctx)
 	for _, alarm := range alarms {
 		if !slices.Contains(fences, alarm.MemberID) {
 			return fmt.Errorf("etcd has a %v alarm, with the ID %x: find out why before you clear it, since it may be the fence of another migration", alarm.Alarm, alarm.MemberID)
@@ -66,26 +76,26 @@ func (m *Migration) requireAlarms(ctx context.Context, fences ...uint64) error {
 	return err
 }
 
-// cut takes over, or leaves all as it was. It returns for how long writes were held. It needs m.cutting.
-func (m *Migration) cut(ctx context.Context, order Order) (pause time.Duration, _ error) {
-	m.leasing.Lock()
-	defer m.leasing.Unlock()
-	if _, err := m.copyLeases(ctx, false); err != nil { // so that few are left, and few changes
+// cut takes over, or leaves all as it was. It returns for how long writes were held. It needs c.mu.
+func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ error) {
+	c.leases.mu.Lock()
+	defer c.leases.mu.Unlock()
+	if _, err := c.leases.copyLeases(ctx, false); err != nil { // so that few are left, and few changes
 		return 0, err
 	}
-	term, _, end := m.inTerm(context.WithoutCancel(ctx)) // from here on, it does not matter if the operator's command dies
+	term, _, end := c.inTerm(context.WithoutCancel(ctx)) // from here on, it does not matter if the operator's command dies
 	defer end()
 	ctx, cancel := context.WithTimeout(term, order.MaxPause)
 	defer cancel()
 	began := time.Now()
-	err := m.takeOver(ctx, order)
+	err := c.takeOver(ctx, order)
 	if err != nil && ctx.Err() != nil && term.Err() == nil {
 		err = fmt.Errorf("it took over %v, the --max-pause (%s)", order.MaxPause, plain(err))
 	}
 	if err != nil {
-		undoErr := m.undoCut(term)
+		undoErr := c.undoCut(term)
 		switch {
-		case !m.Active(): // its last entry was only late
+		case !c.Active(): // its last entry was only late
 		case undoErr != nil:
 			return 0, fmt.Errorf("the cut was interrupted: %s. The leader will finish it or lift etcd's fence: see `swapline migrate status`", plain(err))
 		default:
@@ -93,13 +103,13 @@ func (m *Migration) cut(ctx context.Context, order Order) (pause time.Duration, 
 		}
 	}
 	pause = time.Since(began)
-	m.opts.Logger.Warn("took over from etcd, which is fenced but still answers reads: stop it", "revision", m.record.Load().Revision, "pause", pause)
+	c.opts.Logger.Warn("took over from etcd, which is fenced but still answers reads: stop it", "revision", c.record.Load().Revision, "pause", pause)
 	return pause, nil
 }
 
-func (m *Migration) takeOver(ctx context.Context, order Order) error {
+func (c *cutter) takeOver(ctx context.Context, order Order) error {
 	var number uint32
-	err := m.update(ctx, func(r *state.Migration) error {
+	err := c.update(ctx, func(r *state.Migration) error {
 		if r.Phase != state.Following {
 			return state.ErrMigrationMoved
 		}
@@ -110,14 +120,14 @@ func (m *Migration) takeOver(ctx context.Context, order Order) error {
 	if err != nil {
 		return err
 	}
-	if err := m.etcd.RaiseFence(ctx, m.fenceID(number)); err != nil {
+	if err := c.etcd.RaiseFence(ctx, c.fenceID(number)); err != nil {
 		return err
 	}
-	last, err := m.copyLast(ctx, m.fenceID(number), order.IgnoreClients || m.record.Load().ChosenIDs)
+	last, err := c.copyLast(ctx, c.fenceID(number), order.IgnoreClients || c.record.Load().ChosenIDs)
 	if err != nil {
 		return err
 	}
-	return m.update(ctx, func(r *state.Migration) error {
+	return c.update(ctx, func(r *state.Migration) error {
 		if r.Phase != state.Cutting || r.Cuts != number {
 			return state.ErrMigrationMoved
 		}
@@ -127,21 +137,21 @@ func (m *Migration) takeOver(ctx context.Context, order Order) error {
 }
 
 // copyLast returns etcd's last revision, once the mirror has all that a fenced etcd has.
-func (m *Migration) copyLast(ctx context.Context, fence uint64, everyTTL bool) (int64, error) {
-	last, err := m.etcd.Revision(ctx)
+func (c *cutter) copyLast(ctx context.Context, fence uint64, everyTTL bool) (int64, error) {
+	last, err := c.etcd.Revision(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if _, err := m.copyLeases(ctx, everyTTL); err != nil { // which also waits for the keys
+	if _, err := c.leases.copyLeases(ctx, everyTTL); err != nil { // which also waits for the keys
 		return 0, err
 	}
 	checks, ctx := errgroup.WithContext(ctx)
-	checks.Go(func() error { return m.copyFloor(ctx) })
-	checks.Go(func() error { return m.requireAlarms(ctx, fence) })
-	checks.Go(func() error { return m.etcd.TryFence(ctx) })
+	checks.Go(func() error { return c.copyFloor(ctx) })
+	checks.Go(func() error { return c.requireAlarms(ctx, fence) })
+	checks.Go(func() error { return c.etcd.TryFence(ctx) })
 	checks.Go(func() error {
-		stamp, err := m.etcd.Stamp(ctx)
-		if err == nil && stamp != m.record.Load().Passwords {
+		stamp, err := c.etcd.Stamp(ctx)
+		if err == nil && stamp != c.record.Load().Passwords {
 			return errAccountsChanged
 		}
 		return err
@@ -150,20 +160,20 @@ func (m *Migration) copyLast(ctx context.Context, fence uint64, everyTTL bool) (
 }
 
 // tendFences undoes the cut of an earlier leader, and lifts a fence that was raised late.
-func (m *Migration) tendFences(ctx context.Context) error {
-	if m.record.Load().Cuts == 0 {
+func (c *cutter) tendFences(ctx context.Context) error {
+	if c.record.Load().Cuts == 0 {
 		return nil
 	}
-	if !m.leasing.TryLock() { // which a cut holds while it has a fence
-		return m.liftFences(ctx)
+	if !c.leases.mu.TryLock() { // which a cut holds while it has a fence
+		return c.liftFences(ctx)
 	}
-	defer m.leasing.Unlock()
-	return m.undoCut(ctx)
+	defer c.leases.mu.Unlock()
+	return c.undoCut(ctx)
 }
 
-// undoCut has the log say that a cut has failed, unless it has said otherwise, and only then lifts the fence. It needs m.leasing.
-func (m *Migration) undoCut(ctx context.Context) error {
-	err := m.update(ctx, func(r *state.Migration) error {
+// undoCut has the log say that a cut has failed, unless it has said otherwise, and only then lifts the fence. It needs c.leases.mu.
+func (c *cutter) undoCut(ctx context.Context) error {
+	err := c.update(ctx, func(r *state.Migration) error {
 		if r.Phase == state.Cutting {
 			r.Phase = state.Following
 		}
@@ -172,23 +182,23 @@ func (m *Migration) undoCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.liftFences(ctx)
+	return c.liftFences(ctx)
 }
 
 // liftFences lifts those of the cuts that have failed.
-func (m *Migration) liftFences(ctx context.Context) error {
+func (c *cutter) liftFences(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
-	r := m.record.Load()
+	r := c.record.Load()
 	failed := r.Cuts
 	if r.Phase == state.Cutting || r.Phase == state.Migrated {
 		failed--
 	}
-	alarms, err := m.etcd.Alarms(ctx)
+	alarms, err := c.etcd.Alarms(ctx)
 	for _, alarm := range alarms {
-		if id := alarm.MemberID; err == nil && alarm.Alarm == pb.AlarmType_CORRUPT && id > m.fenceID(0) && id <= m.fenceID(failed) {
-			m.opts.Logger.Warn("lifting etcd's fence, since its cut has failed")
-			err = m.etcd.LiftFence(ctx, id)
+		if id := alarm.MemberID; err == nil && alarm.Alarm == pb.AlarmType_CORRUPT && id > c.fenceID(0) && id <= c.fenceID(failed) {
+			c.opts.Logger.Warn("lifting etcd's fence, since its cut has failed")
+			err = c.etcd.LiftFence(ctx, id)
 		}
 	}
 	return err

@@ -7,7 +7,6 @@ import (
 	"sort"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
@@ -24,12 +23,18 @@ const (
 	copyingKeys = "copying keys"
 )
 
+// A keyCopier copies etcd's keys and their history: from a snapshot, and then by a watch.
+type keyCopier struct {
+	*mirror
+	accounts *accountCopier
+}
+
 // follow keeps the mirror's keys up with etcd's, until ctx ends.
-func (m *Migration) follow(ctx context.Context) {
+func (k *keyCopier) follow(ctx context.Context) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) && ctx.Err() == nil; {
-		if phase := m.record.Load().Phase; phase != state.Copying && phase != state.Recopying {
-			_, pause = m.progress.note(ctx, copyingKeys, m.watch(ctx)), retryPause
-		} else if m.progress.note(ctx, copyingKeys, m.copySnapshot(ctx)) != nil {
+		if phase := k.record.Load().Phase; phase != state.Copying && phase != state.Recopying {
+			_, pause = k.progress.note(ctx, copyingKeys, k.watch(ctx)), retryPause
+		} else if k.progress.note(ctx, copyingKeys, k.copySnapshot(ctx)) != nil {
 			pause = min(max(2*pause, copyPause), longestCopyPause)
 		} else {
 			pause = 0
@@ -37,37 +42,27 @@ func (m *Migration) follow(ctx context.Context) {
 	}
 }
 
-func (m *Migration) watch(ctx context.Context) error {
-	following, cancel := m.until(ctx, state.Recopying)
+func (k *keyCopier) watch(ctx context.Context) error {
+	following, cancel := k.until(ctx, state.Recopying)
 	defer cancel()
-	err := m.etcd.Changes(following, m.mark().Revision+1, func(changes []state.Change) error { return m.storeWhole(following, changes) })
+	err := k.etcd.Changes(following, k.mark().Revision+1, func(changes []state.Change) error { return k.storeWhole(following, changes) })
 	if !errors.Is(err, etcd.ErrNeedsSnapshot) {
 		return err
 	}
-	m.opts.Logger.Warn("copying from a snapshot of etcd again", "reason", err)
-	return m.recopy(ctx)
-}
-
-// recopy refuses clients' writes and linearizable reads until a new snapshot has been copied.
-func (m *Migration) recopy(ctx context.Context) error {
-	return m.update(ctx, func(r *state.Migration) error {
-		if r.Phase == state.Following || r.Phase == state.Cutting {
-			r.Phase = state.Recopying
-		}
-		return nil
-	})
+	k.opts.Logger.Warn("copying from a snapshot of etcd again", "reason", err)
+	return k.recopy(ctx)
 }
 
 // storeWhole stores whole revisions, and shows them.
-func (m *Migration) storeWhole(ctx context.Context, changes []state.Change) error {
+func (k *keyCopier) storeWhole(ctx context.Context, changes []state.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	return m.store(ctx, changes, changes[len(changes)-1].ModRevision)
+	return k.store(ctx, changes, changes[len(changes)-1].ModRevision)
 }
 
 // store commits those of the changes that the mirror lacks, and shows the revisions up to whole as it gets to them. It tries until ctx ends.
-func (m *Migration) store(ctx context.Context, changes []state.Change, whole int64) error {
+func (k *keyCopier) store(ctx context.Context, changes []state.Change, whole int64) error {
 	for _, c := range changes {
 		if len(c.Key) > schema.MaxKeyBytes { // the message is for anyone, so it does not name the key
 			return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows %d: delete it from etcd, and compact past the deletion with `etcdctl compact --physical`",
@@ -75,7 +70,7 @@ func (m *Migration) store(ctx context.Context, changes []state.Change, whole int
 		}
 	}
 	for {
-		next, err := m.next()
+		next, err := k.next()
 		if err != nil {
 			return err
 		}
@@ -83,21 +78,14 @@ func (m *Migration) store(ctx context.Context, changes []state.Change, whole int
 		if len(changes) == 0 {
 			return nil
 		}
-		err = m.opts.Propose(ctx, entries(next, changes, whole)...)
+		err = k.opts.Propose(ctx, entries(next, changes, whole)...)
 		if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 			err = errors.New("this cluster is over its space quota: raise --quota-backend-bytes")
 		}
-		if m.progress.note(ctx, copyingKeys, err) != nil && !wait.Sleep(ctx, retryPause) {
+		if k.progress.note(ctx, copyingKeys, err) != nil && !wait.Sleep(ctx, retryPause) {
 			return err
 		}
 	}
-}
-
-func (m *Migration) next() (state.Position, error) {
-	view := m.pin()
-	defer view.Release()
-	next, _, err := state.NextMirrored(view)
-	return next, err
 }
 
 // entries encodes the first of the changes, for a mirror that is at next.
@@ -118,32 +106,4 @@ func entries(next state.Position, changes []state.Change, whole int64) (commands
 		commands = append(commands, entry.Encode())
 	}
 	return commands
-}
-
-// copyFloor compacts where etcd has.
-func (m *Migration) copyFloor(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, lookLimit)
-	defer cancel()
-	revision, err := m.etcd.Revision(ctx)
-	if m.progress.sawRevision(revision); err != nil {
-		return err
-	}
-	mark := m.mark()
-	oldest := max(mark.Floor, 1)
-	floor, err := m.etcd.FloorBetween(ctx, oldest, mark.Revision)
-	if err != nil || floor == oldest {
-		return err
-	}
-	return m.compact(ctx, floor)
-}
-
-func (m *Migration) compact(ctx context.Context, floor int64) error {
-	command, err := state.Internal(&pb.CompactionRequest{Revision: floor})
-	if err == nil {
-		err = m.opts.Propose(ctx, command)
-	}
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		return nil
-	}
-	return err
 }

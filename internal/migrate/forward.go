@@ -30,13 +30,19 @@ var (
 	errLockOut = status.Error(codes.FailedPrecondition, "swapline: this could lock the cluster out of the etcd that it follows: do it after the cut")
 )
 
+// A proxy has etcd decide this cluster's requests, until the cut.
+type proxy struct {
+	*mirror
+	accounts *accountCopier
+}
+
 // Index returns one at which the mirror has every write that etcd acknowledged before the call.
-func (m *Migration) Index(ctx context.Context) (uint64, error) {
-	switch m.record.Load().Phase {
+func (p *proxy) Index(ctx context.Context) (uint64, error) {
+	switch p.record.Load().Phase {
 	case state.Migrated:
-		return m.mark().Index, nil
+		return p.mark().Index, nil
 	case state.Following, state.Cutting:
-		mark, err := m.awaitEtcd(ctx)
+		mark, err := p.awaitEtcd(ctx)
 		if err != nil {
 			return 0, unavailable(err)
 		}
@@ -52,44 +58,44 @@ func unavailable(why error) error {
 
 // Forward has etcd carry out a client's write, or answer its question about leases. The mirror
 // decides who may do what, since etcd does not know the client's token. The result's error may be ErrOver.
-func (m *Migration) Forward(ctx context.Context, c state.Credential, request proto.Message) state.Result {
-	reply, err := m.send(ctx, c, request)
+func (p *proxy) Forward(ctx context.Context, c state.Credential, request proto.Message) state.Result {
+	reply, err := p.send(ctx, c, request)
 	if err != nil {
 		return state.Result{Err: err}
 	}
 	header := reply.GetHeader()
-	mark, err := m.awaitRevision(ctx, header.GetRevision())
-	if err != nil || header == nil || m.copyEffect(ctx, request) != nil {
+	mark, err := p.awaitRevision(ctx, header.GetRevision())
+	if err != nil || header == nil || p.copyEffect(ctx, request) != nil {
 		return state.Result{Err: route.ErrUnknown}
 	}
 	return state.Result{Index: mark.Index, Revision: header.Revision, Reply: reply}
 }
 
 // send sends a request again only if a fence has refused it.
-func (m *Migration) send(ctx context.Context, c state.Credential, request proto.Message) (etcd.Reply, error) {
+func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Message) (etcd.Reply, error) {
 	for {
-		if err := m.admit(ctx, c, request); err != nil {
+		if err := p.admit(ctx, c, request); err != nil {
 			return nil, err
 		}
-		if m.mayLockOut(request) {
+		if p.mayLockOut(request) {
 			return nil, errLockOut
 		}
-		reply, err := etcd.Call[etcd.Reply](ctx, m.etcd, request)
+		reply, err := etcd.Call[etcd.Reply](ctx, p.etcd, request)
 		switch {
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
 			return reply, outcome(err)
-		case m.record.Load().Phase == state.Following && !wait.Sleep(ctx, retryPause): // a failed cut's fence is about to be lifted
+		case p.record.Load().Phase == state.Following && !wait.Sleep(ctx, retryPause): // a failed cut's fence is about to be lifted
 			return nil, err
 		}
 	}
 }
 
 // mayLockOut reports whether a request changes how this cluster must log in to etcd. Without a login, no keep-alive gets there.
-func (m *Migration) mayLockOut(request proto.Message) bool {
-	own := m.opts.Source.User
+func (p *proxy) mayLockOut(request proto.Message) bool {
+	own := p.opts.Source.User
 	switch request := request.(type) {
 	case *pb.AuthEnableRequest:
-		return !etcd.Authenticates(m.record.Load().Rights)
+		return !etcd.Authenticates(p.record.Load().Rights)
 	case *pb.AuthUserChangePasswordRequest:
 		return request.Name == own
 	case *pb.AuthUserDeleteRequest:
@@ -114,59 +120,59 @@ func outcome(err error) error {
 }
 
 // admit waits out a cut, and returns why the request must not go to etcd.
-func (m *Migration) admit(ctx context.Context, c state.Credential, request proto.Message) error {
+func (p *proxy) admit(ctx context.Context, c state.Credential, request proto.Message) error {
 	switch request := request.(type) {
 	case *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest: // no fence would tell a deposed leader of the cut
-		if m.catchUp(ctx) != nil {
+		if p.catchUp(ctx) != nil {
 			return rpctypes.ErrGRPCNotLeader
 		}
 	case interface{ GetHashedPassword() string }:
-		if request.GetHashedPassword() != "" && m.Active() {
+		if request.GetHashedPassword() != "" && p.Active() {
 			return errHash
 		}
 	case *pb.LeaseGrantRequest:
 		chosen := func(r *state.Migration) error { r.ChosenIDs = r.Mirrors(); return nil }
-		if request.ID != 0 && !m.record.Load().ChosenIDs && m.update(ctx, chosen) != nil {
+		if request.ID != 0 && !p.record.Load().ChosenIDs && p.update(ctx, chosen) != nil {
 			return rpctypes.ErrGRPCNotLeader
 		}
 	}
-	m.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase != state.Cutting })
-	switch phase := m.record.Load().Phase; {
+	p.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase != state.Cutting })
+	switch phase := p.record.Load().Phase; {
 	case phase == state.Migrated:
 		return ErrOver
 	case ctx.Err() != nil:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case phase != state.Following && phase != state.Cutting:
 		return ErrCopying
-	case m.authorize(c, request) == nil:
+	case p.authorize(c, request) == nil:
 		return nil
-	case m.catchUp(ctx) != nil: // a denial is final, and a new leader may lack the login
+	case p.catchUp(ctx) != nil: // a denial is final, and a new leader may lack the login
 		return rpctypes.ErrGRPCNotLeader
 	}
-	return m.authorize(c, request)
+	return p.authorize(c, request)
 }
 
-func (m *Migration) authorize(c state.Credential, request proto.Message) error {
-	view := m.pin()
+func (p *proxy) authorize(c state.Credential, request proto.Message) error {
+	view := p.pin()
 	defer view.Release()
 	return state.Authorize(view, c, request)
 }
 
 // copyEffect returns once the mirror has what a request has changed besides keys and leases.
-func (m *Migration) copyEffect(ctx context.Context, request proto.Message) error {
+func (p *proxy) copyEffect(ctx context.Context, request proto.Message) error {
 	if compaction, ok := request.(*pb.CompactionRequest); ok {
-		return m.compact(ctx, compaction.Revision)
+		return p.compact(ctx, compaction.Revision)
 	}
 	if !strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
 		return nil
 	}
 	// No fence stops a change of users. One that came too late for the cut is never copied, and so never acknowledged.
-	if err := m.copyPermissions(ctx); err != nil {
+	if err := p.accounts.copyPermissions(ctx); err != nil {
 		return err
 	}
 	_, hasPassword := request.(interface{ GetPassword() string })
-	stamp := m.record.Load().Rights
-	if hasPassword && !m.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= stamp }) {
+	stamp := p.record.Load().Rights
+	if hasPassword && !p.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= stamp }) {
 		return route.ErrUnknown
 	}
 	return nil
@@ -174,17 +180,17 @@ func (m *Migration) copyEffect(ctx context.Context, request proto.Message) error
 
 // Renew answers keep-alives. commit puts them through this cluster's log, which decides who may renew.
 // Unless the cut came before that, etcd decides which leases there are. The mirror's timers stand still until the cut.
-func (m *Migration) Renew(ctx context.Context, all []state.KeepAlive, commit func() state.Result) state.Result {
-	active := m.Active()
+func (p *proxy) Renew(ctx context.Context, all []state.KeepAlive, commit func() state.Result) state.Result {
+	active := p.Active()
 	result := commit()
 	if result.Err != nil || !active {
 		return result
 	}
-	asking, cancel := m.untilCut(ctx) // a fenced etcd never answers for a lease that is due
+	asking, cancel := p.untilCut(ctx) // a fenced etcd never answers for a lease that is due
 	defer cancel()
-	err := m.renewAtEtcd(asking, all, &result)
+	err := p.renewAtEtcd(asking, all, &result)
 	switch {
-	case !m.Active():
+	case !p.Active():
 		return commit()
 	case err != nil:
 		return state.Result{Err: route.ErrUnknown}
@@ -192,7 +198,7 @@ func (m *Migration) Renew(ctx context.Context, all []state.KeepAlive, commit fun
 	return result
 }
 
-func (m *Migration) renewAtEtcd(ctx context.Context, all []state.KeepAlive, result *state.Result) error {
+func (p *proxy) renewAtEtcd(ctx context.Context, all []state.KeepAlive, result *state.Result) error {
 	var ids []int64
 	var answers []*int64
 	for i, k := range all {
@@ -200,14 +206,14 @@ func (m *Migration) renewAtEtcd(ctx context.Context, all []state.KeepAlive, resu
 			ids, answers = append(ids, k.ID), append(answers, &result.TTLs[i])
 		}
 	}
-	ttls, err := m.etcd.Renew(ctx, ids)
+	ttls, err := p.etcd.Renew(ctx, ids)
 	for i, ttl := range ttls {
 		*answers[i] = ttl
 	}
 	if err != nil || !slices.Contains(ttls, 0) {
 		return err
 	}
-	mark, err := m.awaitEtcd(ctx) // for the deletions of that lease's keys
+	mark, err := p.awaitEtcd(ctx) // for the deletions of that lease's keys
 	result.Index, result.Revision = mark.Index, mark.Revision
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/swapline/swapline/internal/state"
 )
@@ -11,25 +12,32 @@ import (
 // leasesInEntry keep the applier for a few milliseconds.
 const leasesInEntry = 2048
 
-func (m *Migration) tendLeases(ctx context.Context) error {
-	m.leasing.Lock()
-	defer m.leasing.Unlock()
-	if m.record.Load().Phase != state.Following { // another leader's cut may have counted them
+// A leaseCopier copies etcd's leases.
+type leaseCopier struct {
+	*mirror
+	// mu is held while the mirror's are read and changed, and throughout a cut.
+	mu sync.Mutex
+}
+
+func (lc *leaseCopier) tendLeases(ctx context.Context) error {
+	lc.mu.Lock()
+	defer lc.mu.Unlock()
+	if lc.record.Load().Phase != state.Following { // another leader's cut may have counted them
 		return nil
 	}
-	_, err := m.copyLeases(ctx, false)
+	_, err := lc.copyLeases(ctx, false)
 	return err
 }
 
 // copyLeases gives the mirror the leases that etcd has, and counts them. Unless it is thorough,
-// it does not ask again for the TTL of an ID that the mirror has. It needs m.leasing.
-func (m *Migration) copyLeases(ctx context.Context, thorough bool) (count int, _ error) {
-	own, view := map[int64]int64{}, m.pin()
+// it does not ask again for the TTL of an ID that the mirror has. It needs lc.mu.
+func (lc *leaseCopier) copyLeases(ctx context.Context, thorough bool) (count int, _ error) {
+	own, view := map[int64]int64{}, lc.pin()
 	err := state.Leases(view, func(l state.LeaseChange) { own[l.ID] = l.TTL })
 	if view.Release(); err != nil {
 		return 0, err
 	}
-	ids, err := m.listLeases(ctx)
+	ids, err := lc.listLeases(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -41,15 +49,15 @@ func (m *Migration) copyLeases(ctx context.Context, thorough bool) (count int, _
 		}
 	}
 	for some := range slices.Chunk(slices.Collect(maps.Keys(ended)), leasesInEntry) {
-		if err := m.storeLeases(ctx, own, some, make([]int64, len(some))); err != nil {
+		if err := lc.storeLeases(ctx, own, some, make([]int64, len(some))); err != nil {
 			return 0, err
 		}
 	}
 	for some := range slices.Chunk(unsure, leasesInEntry) {
 		asking, cancel := context.WithTimeout(ctx, lookLimit)
-		ttls, err := m.etcd.GrantedTTLs(asking, some)
+		ttls, err := lc.etcd.GrantedTTLs(asking, some)
 		if cancel(); err == nil {
-			err = m.storeLeases(ctx, own, some, ttls)
+			err = lc.storeLeases(ctx, own, some, ttls)
 		}
 		if err != nil {
 			return 0, err
@@ -59,17 +67,17 @@ func (m *Migration) copyLeases(ctx context.Context, thorough bool) (count int, _
 }
 
 // listLeases returns once the mirror has the deletions of the leases that are not listed.
-func (m *Migration) listLeases(ctx context.Context) ([]int64, error) {
+func (lc *leaseCopier) listLeases(ctx context.Context) ([]int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
-	ids, err := m.etcd.Leases(ctx)
+	ids, err := lc.etcd.Leases(ctx)
 	if err == nil {
-		_, err = m.awaitEtcd(ctx)
+		_, err = lc.awaitEtcd(ctx)
 	}
 	return ids, err
 }
 
-func (m *Migration) storeLeases(ctx context.Context, own map[int64]int64, ids, ttls []int64) error {
+func (lc *leaseCopier) storeLeases(ctx context.Context, own map[int64]int64, ids, ttls []int64) error {
 	var changes []state.LeaseChange
 	for i, id := range ids {
 		if own[id] != ttls[i] {
@@ -79,5 +87,5 @@ func (m *Migration) storeLeases(ctx context.Context, own map[int64]int64, ids, t
 	if len(changes) == 0 {
 		return nil
 	}
-	return m.opts.Propose(ctx, state.MirrorLeases(changes))
+	return lc.opts.Propose(ctx, state.MirrorLeases(changes))
 }

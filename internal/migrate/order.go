@@ -36,35 +36,35 @@ type Order struct {
 var ErrNone = status.Error(codes.FailedPrecondition, "swapline: this cluster follows no etcd: start a new one with --migrate-from")
 
 // Obey carries out an order, on the leader. A cut that has been made already is a success.
-func (m *Migration) Obey(ctx context.Context, order Order) (Report, error) {
-	ctx, _, end := m.inTerm(ctx)
+func (c *cutter) Obey(ctx context.Context, order Order) (Report, error) {
+	ctx, _, end := c.inTerm(ctx)
 	defer end()
 	switch {
 	case order.Verb != Status && order.Verb != Check && (order.Verb != Cut || order.MaxPause <= 0 || order.MaxPause > LongestPause):
 		return Report{}, status.Errorf(codes.InvalidArgument, "swapline: give status, check, or cut with a --max-pause of up to %v", LongestPause)
-	case m.catchUp(ctx) != nil:
+	case c.catchUp(ctx) != nil:
 		return Report{}, rpctypes.ErrGRPCNotLeader
-	case !m.configured() && m.record.Load().Phase != state.Migrated:
+	case !c.configured() && c.record.Load().Phase != state.Migrated:
 		return Report{}, ErrNone
 	case order.Verb == Status:
-		return m.report(), nil
+		return c.report(), nil
 	}
-	m.cutting.Lock()
-	defer m.cutting.Unlock()
-	if !m.Active() {
-		return m.report(), nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.Active() {
+		return c.report(), nil
 	}
 	var pause time.Duration
-	compared, err := m.prepare(ctx, order)
+	compared, err := c.prepare(ctx, order)
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		return Report{}, rpctypes.ErrGRPCNotLeader
 	} else if err == nil && order.Verb == Cut {
-		pause, err = m.cut(ctx, order)
+		pause, err = c.cut(ctx, order)
 	}
 	if err != nil {
 		return Report{}, status.Error(codes.FailedPrecondition, "swapline: "+plain(err))
 	}
-	report := m.report()
+	report := c.report()
 	report.Compared, report.Pause = &compared, pause
 	return report, nil
 }

@@ -86,7 +86,7 @@ func (p *progress) fetched(received, total int64) {
 	p.received, p.total = received, total
 }
 
-func (m *Migration) report() Report {
+func (m *mirror) report() Report {
 	r, p := m.record.Load(), &m.progress
 	report := Report{Phase: phaseNames[r.Phase], Revision: r.Revision, EtcdRevision: r.Revision}
 	if r.Phase == state.Migrated {
@@ -106,7 +106,7 @@ func (m *Migration) report() Report {
 	return report
 }
 
-func (m *Migration) declareMetrics() {
+func (m *mirror) declareMetrics() {
 	declare := metric.In(m.opts.Metrics)
 	declare.GaugeFunc("swapline_migration_active", "1 until this cluster has taken over from the etcd in --migrate-from.",
 		func() float64 { return metric.Flag(m.Active()) })

@@ -26,8 +26,8 @@ type spool struct {
 	stop  func()
 }
 
-func (m *Migration) beginSpool(ctx context.Context, next int64) (*spool, error) {
-	file, err := m.scratchFile()
+func (k *keyCopier) beginSpool(ctx context.Context, next int64) (*spool, error) {
+	file, err := k.scratchFile()
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (m *Migration) beginSpool(ctx context.Context, next int64) (*spool, error) 
 	s := &spool{file: file, stop: func() { cancel(); filling.Wait() }}
 	keep := func(changes []state.Change) error {
 		next = changes[len(changes)-1].ModRevision + 1
-		m.progress.sawRevision(next - 1)
+		k.progress.sawRevision(next - 1)
 		err := s.append(changes)
 		if err != nil {
 			cancel()
@@ -45,7 +45,7 @@ func (m *Migration) beginSpool(ctx context.Context, next int64) (*spool, error) 
 	}
 	filling.Go(func() {
 		for again := true; again; {
-			again = !errors.Is(m.etcd.Changes(ctx, next, keep), etcd.ErrNeedsSnapshot) && wait.Sleep(ctx, retryPause) && ctx.Err() == nil
+			again = !errors.Is(k.etcd.Changes(ctx, next, keep), etcd.ErrNeedsSnapshot) && wait.Sleep(ctx, retryPause) && ctx.Err() == nil
 		}
 	})
 	return s, nil

@@ -14,7 +14,7 @@ import (
 func (r *Replica) servePeers() {
 	forLeader, once := r.leader.Serving, r.shutdown.waitsFor
 	indexes := &readindex.Server{Store: r.store, Reads: r.reads, Sifter: r.sifter, Run: r.feeds.Run, Refusal: r.migration.Refusal}
-	lender := &watchpeer.Lender{Hub: r.watches, Store: r.store, Run: r.feeds.Run, Logger: r.config.Logger}
+	lender := &watchpeer.Lender{Events: &r.watches.Lender, Store: r.store, Run: r.feeds.Run, Logger: r.config.Logger}
 	for method, handler := range map[peer.Method]leader.Handler{
 		peer.CallWrite: forLeader(once(r.writes.Serve)),
 		peer.CallReply: r.writes.ServeReply,

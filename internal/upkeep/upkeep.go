@@ -30,11 +30,7 @@ type Replica struct {
 	Metrics prometheus.Registerer
 }
 
-func (r Replica) mark() backend.Mark {
-	view := r.Store.Backend.Pin()
-	defer view.Release()
-	return view.Mark()
-}
+func (r Replica) mark() backend.Mark { return r.Store.Backend.Mark() }
 
 func (r Replica) request(ctx context.Context, req proto.Message) error {
 	command, err := state.Internal(req)

@@ -115,10 +115,7 @@ func respell(urls []string, id uint64, members []state.Member) []string {
 func (c *Changer) Settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	view := c.Store.Backend.Pin() // the applier's index trails it
-	index := view.Mark().Index
-	view.Release()
-	if c.Store.AwaitMarker(ctx, index) != nil {
+	if c.Store.AwaitMarker(ctx, c.Store.Backend.Mark().Index) != nil { // the applier's index trails the view's
 		return errUnsettled
 	}
 	return nil

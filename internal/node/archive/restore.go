@@ -215,11 +215,7 @@ func (p *replay) finishJob(ctx context.Context) error {
 	return nil
 }
 
-func (p *replay) mark() backend.Mark {
-	view := p.backend.Pin()
-	defer view.Release()
-	return view.Mark()
-}
+func (p *replay) mark() backend.Mark { return p.backend.Mark() }
 
 func (p *replay) stands(at Point) bool {
 	mark := p.mark()

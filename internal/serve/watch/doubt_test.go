@@ -64,7 +64,7 @@ func newRightsStory(t *testing.T, seed uint64) *rightsStory {
 	withReader(s.fixture)
 	s.lagBehindLender()
 	s.states = []publication{{view: s.Pin()}}
-	s.lender.opts.Pin = func() *backend.View { s.lent.Retain(); return s.lent }
+	s.lender.Lender.pin = func() *backend.View { s.lent.Retain(); return s.lent }
 	s.Published = func(view *backend.View, fx state.Effects) {
 		s.lender.Publish(view, fx)
 		view.Retain()

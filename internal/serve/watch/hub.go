@@ -87,9 +87,8 @@ type Hub struct {
 	senders     senders
 	watcherPool *memory.Pool
 
-	changes changeLog
-	grace   grace
-	recent  recentKeys
+	// Lender serves peers from the file.
+	Lender Lender
 
 	// Owned by Run.
 	current  *cohort // the watchers that are not behind
@@ -115,6 +114,7 @@ type Hub struct {
 func NewHub(opts Options) *Hub {
 	h := &Hub{
 		opts:        opts,
+		Lender:      Lender{pin: opts.Pin, ready: opts.Ready},
 		inbox:       newInbox(),
 		firstStream: wait.NewSignal(),
 		current:     &cohort{next: 1},
@@ -138,7 +138,7 @@ func NewHub(opts Options) *Hub {
 // It never blocks, and the caller may reuse fx's slices.
 func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 	if fx.AuthChanged {
-		h.changes.note(authRevision(view), fx.Recheck)
+		h.Lender.changes.note(authRevision(view), fx.Recheck)
 	}
 	if !h.listening.Load() || len(fx.Events) == 0 && !fx.AuthChanged && fx.EventsFrom == 0 {
 		return
@@ -152,7 +152,7 @@ func (h *Hub) Publish(view *backend.View, fx state.Effects) {
 
 // Swapped tells the hub that the applier has installed another file.
 func (h *Hub) Swapped() {
-	h.changes.restart(h.opts.Pin)
+	h.Lender.changes.restart(h.opts.Pin)
 	h.inbox.put((*work).jump)
 }
 
@@ -160,7 +160,7 @@ func (h *Hub) Swapped() {
 func (h *Hub) Run(ctx context.Context) {
 	progress := time.NewTicker(cmp.Or(h.opts.ProgressInterval, DefaultProgressInterval))
 	defer progress.Stop()
-	h.changes.restart(h.opts.Pin)
+	h.Lender.changes.restart(h.opts.Pin)
 	turn, busyTurns := cores.Turn{Rank: cores.Deferrable}, 0
 	for {
 		select {
@@ -227,7 +227,7 @@ func (h *Hub) stop(cause error) {
 	}
 	h.tails.pins.Close()
 	h.shelf.clear()
-	h.grace.end()
+	h.Lender.grace.end()
 }
 
 // advance takes the applier's batches. They make one delivery, so a hub that is late sends fewer responses.

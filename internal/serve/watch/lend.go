@@ -88,21 +88,31 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes i
 	return b, next, err
 }
 
+// A Lender reads events from this replica's file for the watchers of another. It runs on its callers' goroutines, and touches no watcher.
+type Lender struct {
+	pin   func() *backend.View
+	ready func() bool
+
+	changes changeLog
+	grace   grace
+	recent  recentKeys
+}
+
 // Lend answers one request on a line: with a ruling, and then with every excerpt up to the
 // present, as fast as the line takes them. All come from one view, so no compaction overtakes the borrower.
-func (h *Hub) Lend(line Line, encoded []byte) error {
+func (l *Lender) Lend(line Line, encoded []byte) error {
 	var asked request
 	if err := decode(encoded, &asked); err != nil {
 		return err
 	}
-	view := h.opts.Pin()
+	view := l.pin()
 	defer view.Release()
 	r := ruling{At: checkpointOf(view)}
 	if r.At.AuthRevision == unknownAuth {
 		return errNotLending
 	}
 	for early, tries := true, 0; early && tries < reportTries; tries++ {
-		if r.Changed, early = h.changes.between(asked.Want.AuthRevision, r.At.AuthRevision); early {
+		if r.Changed, early = l.changes.between(asked.Want.AuthRevision, r.At.AuthRevision); early {
 			time.Sleep(reportPause)
 		}
 	}
@@ -118,7 +128,7 @@ func (h *Hub) Lend(line Line, encoded []byte) error {
 	}
 	frames := [][]byte{head}
 	return eachExcerpt(view, asked.Want, func(excerpt []byte) error {
-		if !h.opts.Ready() { // asked last, as reading may have found damage
+		if !l.ready() { // asked last, as reading may have found damage
 			return errNotLending
 		}
 		err := line.WriteFrames(append(frames, excerpt)...)

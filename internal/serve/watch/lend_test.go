@@ -23,7 +23,7 @@ import (
 
 func newLender(pin func() *backend.View) *Hub {
 	h := NewHub(Options{Pin: pin, Ready: func() bool { return true }, Memory: memory.NewPool(0), Metrics: prometheus.NewRegistry()})
-	h.changes.restart(pin)
+	h.Lender.changes.restart(pin)
 	return h
 }
 
@@ -67,7 +67,7 @@ func overLine(lender *Hub, cross func() error, exchange func(Line) error) error 
 	lending.Go(func() {
 		defer hangUp()
 		if request, err := far.ReadFrame(); err == nil {
-			_ = lender.Lend(far, request) // the borrower sees the line close
+			_ = lender.Lender.Lend(far, request) // the borrower sees the line close
 		}
 	})
 	return exchange(near)

@@ -80,7 +80,7 @@ func parseOutside(reply []byte, want outsideWant) (x *excerpt, hugeAt []byte, er
 }
 
 // LendOutside answers a partial replica's request for the events of some keys. applied returns once the file has an index, or ctx has ended.
-func (h *Hub) LendOutside(ctx context.Context, request []byte, applied func(ctx context.Context, index uint64) error) ([]byte, error) {
+func (l *Lender) LendOutside(ctx context.Context, request []byte, applied func(ctx context.Context, index uint64) error) ([]byte, error) {
 	var want outsideWant
 	if err := want.decode(request); err != nil {
 		return nil, err
@@ -88,11 +88,11 @@ func (h *Hub) LendOutside(ctx context.Context, request []byte, applied func(ctx 
 	hold, cancel := context.WithTimeout(ctx, outsideHold)
 	defer cancel()
 	for asked := want.From; ; {
-		view := h.grace.pin(want.From, h.opts.Pin)
+		view := l.grace.pin(want.From, l.pin)
 		mark := view.Mark()
-		reply, err := want.answer(view, &h.recent, asked, hold.Err() == nil)
+		reply, err := want.answer(view, &l.recent, asked, hold.Err() == nil)
 		switch view.Release(); {
-		case !h.opts.Ready(): // asked last, as reading may have found damage
+		case !l.ready(): // asked last, as reading may have found damage
 			return nil, errNotLending
 		case reply != nil || err != nil:
 			return reply, err
@@ -158,15 +158,15 @@ type graceView struct {
 
 // Compacting is called while the published view is the last before a compaction, if partial replicas are
 // being fed. It calls released once it has let go of that view.
-func (h *Hub) Compacting(released func()) {
-	g := &h.grace
+func (l *Lender) Compacting(released func()) {
+	g := &l.grace
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.ended || len(g.views) == mostGrace {
 		released()
 		return
 	}
-	g.views = append(g.views, graceView{h.opts.Pin(), released})
+	g.views = append(g.views, graceView{l.pin(), released})
 	time.AfterFunc(graceTime, func() { g.drop(1) })
 }
 

@@ -32,7 +32,7 @@ type request struct {
 // and then consecutive excerpts until it has no more or take returns false.
 type source func(asked request, rule func(ruling), take func(*excerpt) bool) error
 
-// streamed is the other end of [Hub.Lend]. After an error the line is out of step.
+// streamed is the other end of [Lender.Lend]. After an error the line is out of step.
 func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) bool) error {
 	asked.Unpacks = true
 	frame, err := encode(asked)

@@ -18,7 +18,7 @@ import (
 var errHugeOutside = status.Error(codes.ResourceExhausted,
 	"swapline: one revision has over 32 MiB of events outside this replica's prefixes; watch that range at another replica")
 
-// An AskOutside has the upstream call [Hub.LendOutside].
+// An AskOutside has the upstream call [Lender.LendOutside].
 type AskOutside func(ctx context.Context, request []byte) (reply []byte, err error)
 
 // outsiders are those watchers. The hub's goroutine owns them.

@@ -20,7 +20,7 @@ func newPartialFixture(t *testing.T, replied func()) *fixture {
 		defer close(done)
 		f.hub.ServeOutside(t.Context(), func(ctx context.Context, request []byte) ([]byte, error) {
 			defer replied()
-			return upstream.LendOutside(ctx, request, func(context.Context, uint64) error { return nil })
+			return upstream.Lender.LendOutside(ctx, request, func(context.Context, uint64) error { return nil })
 		})
 	}()
 	t.Cleanup(func() { <-done })

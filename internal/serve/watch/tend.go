@@ -27,7 +27,7 @@ type Cluster interface {
 	Applied(ctx context.Context, index uint64, limit time.Duration) bool
 	// Transferring reports whether another file is on its way.
 	Transferring() bool
-	// UseLine calls exchange with a line to a peer's [Hub.Lend], which is reused unless that fails.
+	// UseLine calls exchange with a line to a peer's [Lender.Lend], which is reused unless that fails.
 	UseLine(ctx context.Context, to Peer, exchange func(Line) error) error
 }
 

@@ -15,8 +15,8 @@ import (
 
 // A Lender sends events from this replica's file to peers.
 type Lender struct {
-	Hub   *watch.Hub
-	Store *store.Store
+	Events *watch.Lender
+	Store  *store.Store
 	// Run is the follow.Server's.
 	Run    uint64
 	Logger *slog.Logger
@@ -37,7 +37,7 @@ func (l *Lender) ServeLine(ctx context.Context, conn *peer.Conn) {
 			for wait.Sleep(working, linePulse) && line.WriteFrames(nil) == nil {
 			}
 		}()
-		err = l.Hub.Lend(line, request)
+		err = l.Events.Lend(line, request)
 		if done(); err != nil {
 			l.Logger.Debug("stopped lending events to a peer", "error", err)
 			return
@@ -53,5 +53,5 @@ func (l *Lender) ServeOutside(ctx context.Context, body []byte) ([]byte, error) 
 	if err != nil || run != l.Run {
 		return nil, read.ErrBehind
 	}
-	return l.Hub.LendOutside(ctx, body[n:], l.Store.Applier.Await)
+	return l.Events.LendOutside(ctx, body[n:], l.Store.Applier.Await)
 }
