@@ -50,6 +50,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [review-of-the-applier](review-of-the-applier.md) | A model-made review of the applier, the overlay and the cleaner: a stall and a leak |
 | [review-of-the-log](review-of-the-log.md) | A model-made review of one sync, reused files and the codec: two faults, and what one sync risks |
 | [review-of-rounds-replies-and-partial-replicas](review-of-rounds-replies-and-partial-replicas.md) | A model-made review of read rounds, rebuilt replies, quick elections and partial replicas: two small faults |
+| [review-of-the-archive-and-revert](review-of-the-archive-and-revert.md) | A model-made review of continuous backup and `swapline revert` |
 | [review-of-the-guard-and-migration](review-of-the-guard-and-migration.md) | A model-made review of the guard and the live migration |
 | [review-of-the-swap](review-of-the-swap.md) | A model-made review of the difference, overtaking, zones and draining: three faults |
 | [applying-before-the-sync](applying-before-the-sync.md) | Keeping one slow disk from stalling its replica's reads |
@@ -136,6 +137,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | Entry | About |
 |---|---|
 | [the-manual](the-manual.md) | Runbooks, a glossary and a generated index of tests, and which recoveries were run |
+| [lease-hold](lease-hold.md) | Holding leases when a fleet falls silent, with keep-alives that write nothing |
 | [containing-a-client](containing-a-client.md) | Denied writes out of the log, telling a flood from a load, quotas, rates and `top` |
 | [configuration](configuration.md) | etcd's settings, with nothing ignored in silence, and the checks before a move |
 | [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out |

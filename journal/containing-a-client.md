@@ -50,7 +50,41 @@ Letting go had a price. A flood whose client is short of processors piles up too
 
 So the aim is met only narrowly, and missed in one run of three. With commits of 80 ms, a probe must also wait longer for the others to drain: the model's worst median of 20 runs went from 322 ms to 197.
 
-What is left: a flood that makes writes take under 10 ms is not held back, nor is a flood of reads. A user who only reads at another replica is not seen.
+### Probes that missed each other
+
+A trace of the three bounds showed why. A probe drained for twice its replica's own base, and then timed one write. A replica with a base of 4 ms was flooded again before one with 18 ms began to measure.
+So that one kept its high base, raised its bound to 1,684, and with nobody waiting never probed again. The others fell to 8 in vain.
+
+Now a probe goes by its quickest write, drains for at least as long as writes have been taking, and the first one at an agreed time is never skipped. These three were not measured apart.
+
+| | The other user's median put, ms | The flood's puts in 4 s |
+|---|---|---|
+| Before | 27.2, 23.3, 10.2 | 50,000 to 70,000 |
+| After | 9.3, 10.1, 10.8, 8.4, 10.2, 10.2, 10.3, 8.4, 8.3 | 33,000 to 43,000 |
+
+All nine meet the aim of about 12.5 ms, and the flood pays with about 40% of its puts. Capping the base at the time from before the flood was not built: a disk that turned slow would then hold an honest load to 8 writes.
+A Kubernetes fleet of 50,000 machines with `--auth --users 2` had no write delayed in three runs of either build. A request took 356, 363 and 357 µs before, and 372, 358 and 357 after, with the gate for lists.
+
+What is left: a flood that makes writes take under 10 ms is not held back. A user who only reads at another replica is not seen.
+
+### Floods of reads
+
+One user kept 3,000 reads in flight over 20,000 keys, at three voters. Another's put took about 2.5 ms alone, and its list of 2,000 keys 4 ms. Medians in ms, one figure a run:
+
+| The flood | Voters' cores | No gate: put; list | Bound by late timers | And by the queue of deferrable work |
+|---|---|---|---|---|
+| Single keys | Two for all | 2.8 | | |
+| Small lists | Two each | 2.7 | Not gated: 3.3 | |
+| Lists that filter out every key | Two for all | 56; 3,135, and 37 failures | 24; 35 | |
+| The same | Two each | 20; 1,547 | 22; 1,395, and 1 failure | 6.7; 11.1 and 6.4; 11.3 |
+| Lists of up to 5 MB | Two for all | 144; 2,740, and 59 failures | 29; 157 | |
+| The same | Two each | 20; 26 | 25; 33, and 6 failures | 3.6; 5.8 and 4.0; 6.3 |
+
+So only large lists are gated, and the path of other reads has no new instruction. Where the three voters share two cores, small lists do slow a put, to 17 to 35 ms.
+
+A fixed number of turns was not built: slow clients and distant helpers would hold them while processors idle. So the bound halves while the replica is short, and otherwise grows by an eighth every 5 ms.
+The first guess at "short" was a timer that fires late. On cores of its own a replica's timers are punctual, since scans give way twice a millisecond. The other user's list waited behind a thousand of them for each turn.
+The flood loses 30 to 45% of its lists while it has company.
 
 ## Quotas, rates and the hold
 
@@ -60,7 +94,7 @@ These come from b32ac4e, whose journal has the options for knowing a prefix's us
 - The check is a task of its own, so a job makes it once, before any change. Commands that store keys past the ledger make it forget everything.
 - A prefix's first measure still counts as no work, since replicas measure at different times and must agree on what is long.
 - Rates are counted on each replica. A count for the cluster would need the applier for writes, and a new protocol for reads.
-- The automatic hold, `--lease-hold`, is not built. It counted machines by a number that each keep-alive stored in its lease, and keep-alives now write nothing.
+- [The automatic hold](lease-hold.md) counts machines in another way.
 
 `top` checks a token's signature, which b32ac4e's did not. A call keeps the start of its request only if it has a goroutine, is denied, or is being sampled. There, every call grew by 96 bytes.
 
