@@ -77,3 +77,29 @@ The questions, written before any machine was borrowed. Loopback has no limit of
 3. What is the largest fleet that these machines do hold, and does the third release hold it?
 
 That takes the five voters, and ten 4-core machines for the load, so that each tunnel carries under a third of the packets that overwhelmed three.
+
+**One plain TCP stream carried 150 to 205 MB/s,** on five idle pairs. Then afa046f7 ran, unless a row says otherwise. Each row is one run, with a voter frozen for 8 s.
+Two figures in a cell are from before that, and from the return on.
+
+| Fleet | Machines | Read p99 | Write p99 | Event p99 | Catch-up | Held |
+|---|---|---|---|---|---|---|
+| Kubernetes | 50,000 | 35; 32 ms | 42; 38 ms | Under 1 s | 2.6 s | Yes |
+| Kubernetes | 50,000 | 25; 25 ms | 31; 29 ms | 48 ms; 1.15 s | 2.9 s | No |
+| The same, 9055fe2 | 50,000 | 43; 72 ms | 59; 64 ms | 64 ms; 5.4 s | 6.1 s | No |
+| Kubernetes | 250,000 | 58; 84 ms | 76; 104 ms | 352 ms; 9.4 s | 10.8 s | No |
+| Proxied | 60,000 | 24; 68 ms | 31; 47 ms | 1.1 s afterwards | 2.5 s | No |
+| Proxied | 100,000 | 21; 78 ms | 27; 63 ms | 47 ms; 1.2 s | 3.5 s | No |
+| Proxied | 250,000 | 49; 197 ms | 70; 508 ms | 86 ms; 5.2 s | 10.4 s | Only before the swap |
+| Proxied | 250,000 | 197; 139 ms | 176; 143 ms | 221 ms; 2.9 s | 7.5 s | No. A host kept 3.3 cores waiting |
+| The same, 94b0fb1 | 250,000 | 86; 111 ms | 102; 106 ms | 4.9 s afterwards | 10.2 s | No |
+| Direct | 100,000 | 54; 279 ms | 72; 143 ms | Under 1 s | 2.3 s | No. A host kept 1.8 cores waiting |
+
+No answer was wrong in these runs, no lease was lost, and each recorded history passed. The longest reads were 784 and 529 ms in the proxied fleet of 250,000, and 1.04 s in the direct one.
+The recorder, whose own connections carried little, saw at most 134 ms in the two of those three runs where I looked.
+
+1. **The late events are the link's.** A Kubernetes observer is owed 340 MB for each 100,000 machines after 8 s, and 42 MB more each second. At 150 to 205 MB/s, one second covers 45,000 to 60,000 machines, which is where the runs began to fail.
+   250,000 would need 950 MB/s on one stream, or nearly 8 Gbit/s.
+2. **The proxied fleet's collapse was no regression.** With ten machines for the load it did not recur, and the two builds' events were equally late. Their read latencies differ by less than two runs of one build do.
+3. **These machines hold about 50,000** of the Kubernetes fleet, in one run of two. No size that I tried of the other fleets was held.
+
+Four more runs gave no result. One of 94b0fb1 started late, and my script's time limit ended three at 250,000: both fleets on 9055fe2, and Kubernetes on afa046f7 while a host kept 5 of a voter's 8 cores waiting.
