@@ -28,14 +28,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// A replica looks at its file every stepInterval, or every idleInterval if it has no region.
-	stepInterval = 100 * time.Millisecond
-	idleInterval = time.Second
-	// complaintInterval is how often the log names a step that keeps failing.
-	complaintInterval = 5 * time.Second
-)
-
 // Options configures an Agent.
 type Options struct {
 	// Region is empty for a replica that never changes its role.

@@ -10,12 +10,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// A card is given at once, perhaps on a new connection whose round trip is not yet known.
-const (
-	cardTimeout = time.Second
-	cardTrips   = 4
-)
-
 // A card is a replica's account of itself, to a replica of any cluster.
 type card struct {
 	Name, Region string

@@ -6,16 +6,12 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/wait"
 )
-
-// removalPatience is how long a member that has sent its clients away waits to be removed, before it serves again.
-const removalPatience = 5 * time.Second
 
 // role is a change of role that is under way. The replica stops as it does for a restart, and opens again in the same process.
 type role struct {
@@ -63,7 +59,7 @@ func (a *Agent) serveRetire(ctx context.Context, from peer.Identity, _ []byte) (
 // Drained is called once, when the clients have gone. ctx ends with the replica.
 func (a *Agent) Drained(ctx context.Context) {
 	if close(a.role.drained); a.role.retiring.Load() {
-		wait.Sleep(ctx, a.Network.Stretch(peer.Address{}, removalPatience, 0))
+		wait.Sleep(ctx, a.Network.Stretch(peer.Address{}, removalTimeout, 0))
 	}
 }
 

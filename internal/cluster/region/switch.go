@@ -13,13 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// Replicas change their roles one at a time, so that each region's clients always have the others. These bound the wait for one.
-const (
-	votePatience   = 10 * time.Second
-	drainPatience  = 30 * time.Second
-	returnPatience = 5 * time.Second
-)
-
 // A move is what a leader does next in a switch.
 type move string
 
@@ -102,7 +95,7 @@ func (s *switcher) step(ctx context.Context) error {
 	if s.serial != regions.Serial {
 		s.serial, s.since = regions.Serial, time.Now()
 	}
-	next, m := position{regions.Primary, members, s.Store.Identity().Member, s.Node.Health.IsFit, time.Since(s.since) > votePatience}.next()
+	next, m := position{regions.Primary, members, s.Store.Identity().Member, s.Node.Health.IsFit, time.Since(s.since) > voteTimeout}.next()
 	switch next {
 	case moveWait:
 		return nil
@@ -135,7 +128,7 @@ func (s *switcher) trackVoters(ctx context.Context, regions state.Regions, membe
 
 // change is never forwarded, so a leader that was deposed cannot act on an old record.
 func (s *switcher) change(ctx context.Context, change state.MemberChange) error {
-	ctx, cancel := context.WithTimeout(ctx, s.Network.Stretch(peer.Address{}, removalPatience, 0))
+	ctx, cancel := context.WithTimeout(ctx, s.Network.Stretch(peer.Address{}, removalTimeout, 0))
 	defer cancel()
 	_, err := s.Node.ChangeMembers(ctx, state.ChangeMembers(state.Server, change))
 	return err
@@ -143,7 +136,7 @@ func (s *switcher) change(ctx context.Context, change state.MemberChange) error 
 
 // retire has a member send its clients away, removes it, and waits for it to serve as a read replica.
 func (s *switcher) retire(ctx context.Context, m state.Member) error {
-	draining, cancel := context.WithTimeout(ctx, drainPatience)
+	draining, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	_, silence := s.Network.Call(draining, peer.Address{URL: m.PeerURLs[0], Member: m.ID}, peer.CallRetire, nil)
 	if now, err := s.recorded(); err != nil || now.Serial != s.serial {
@@ -152,7 +145,7 @@ func (s *switcher) retire(ctx context.Context, m state.Member) error {
 	if err := s.change(ctx, state.MemberChange{Kind: state.MemberRemove, ID: m.ID}); err != nil {
 		return err
 	}
-	for began := time.Now(); silence == nil && time.Since(began) < returnPatience && wait.Sleep(ctx, stepInterval); {
+	for began := time.Now(); silence == nil && time.Since(began) < returnTimeout && wait.Sleep(ctx, stepInterval); {
 		if c, _ := s.ask(ctx, m); c.ReadReplica && c.Working {
 			break
 		}

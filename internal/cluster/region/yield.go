@@ -13,13 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// patrolInterval is how often a voter asks the standby whether it has taken over.
-	patrolInterval = 250 * time.Millisecond
-	// A read replica asks only once it has had no upstream for orphanedAfter, so that an election brings no crowd.
-	orphanedAfter = 2 * time.Second
-)
-
 // A patrol finds out whether the store has gone on without this replica.
 type patrol struct{ *Agent }
 

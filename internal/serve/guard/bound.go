@@ -5,22 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// leastUnits delay nobody.
-	leastUnits = 8
-	// A flood may make writes take slowdown times as long as without it, or leastDelay longer.
-	slowdown   = 2
-	leastDelay = 2 * time.Millisecond
-	// Probes are probeSpacing apart, or the least power of two times that which fits basesPerProbe writes in a row.
-	probeSpacing  = 500 * time.Millisecond
-	basesPerProbe = 32
-	// A probe gives the other replicas drainTime or more to finish their writes, and then measures for at least drainTime.
-	drainTime = 12 * time.Millisecond
-	// hearingTime is enough for the first probe, unless any write is slow.
-	hearingTime = 120 * time.Millisecond
-	// A bound that has kept nobody waiting for idleTime is lifted.
-	idleTime = time.Second
-)
+// leastUnits delay nobody.
+const leastUnits = 8
 
 // A bound is how many units each user may have under way. It follows the time that writes take, in rounds.
 //

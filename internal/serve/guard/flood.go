@@ -2,16 +2,8 @@ package guard
 
 import "time"
 
-const (
-	// A flood is a queue that stands: for floodTime, most writes that find floodUnits of their user's under way take over slowWrite.
-	floodUnits = 64
-	floodTime  = 200 * time.Millisecond
-	slowWrite  = 10 * time.Millisecond
-	// torrentUnits are one at any moment.
-	torrentUnits = 2048
-	// pardonTime, or that of basesPerProbe writes in a row, follows a bound that proved to hold back no flood.
-	pardonTime = time.Second
-)
+// torrentUnits are a flood at any moment.
+const torrentUnits = 2048
 
 // A floodWatch tells a flood from a heavy load. A flood sends as fast as it is answered, so it has as many writes
 // outstanding when it is held back. A load comes at its own rate, and would pile up for as long as it is held back.

@@ -19,10 +19,6 @@ const (
 	unitBytes = 8 << 10
 	// mostWaiting writes are half of the calls that a replica has. A user gets only as many as it leaves free.
 	mostWaiting = 16384
-	// longestWait is past most clients' deadlines.
-	longestWait = 5 * time.Second
-	// companyTime is how long a request shows that its user is there.
-	companyTime = 10 * time.Second
 )
 
 // A Waiter is a write that waits with no goroutine.

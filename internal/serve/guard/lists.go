@@ -20,11 +20,6 @@ import (
 const (
 	// floodLists of one user's under way get it a bound.
 	floodLists = 64
-	// A bound is reviewed every reviewTime. A review that is lateReview late has had to wait for a processor.
-	reviewTime = 5 * time.Millisecond
-	lateReview = 2 * time.Millisecond
-	// After longestStall with no start, one more list starts unless the replica is full. The others may only be waiting for their clients.
-	longestStall = 25 * time.Millisecond
 	// mostWaitingLists each have a goroutine. A user gets only as many as it leaves free.
 	mostWaitingLists = 8192
 )

@@ -8,11 +8,7 @@ import (
 	"time"
 )
 
-const (
-	// A name is suspect for between one and two suspicionTimes after it was last added.
-	suspicionTime = 5 * time.Second
-	mostSuspects  = 1 << 16
-)
+const mostSuspects = 1 << 16
 
 // suspects is a set of names that empties by itself.
 type suspects struct {

@@ -11,13 +11,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// leastSilent machines must fall silent before that is taken for an outage.
-	leastSilent = 100
-	// Once all but one in absentShare machines are back, the hold lasts for stragglersTime at most.
-	absentShare    = 10
-	stragglersTime = 2 * time.Minute // the longest pause between a gRPC client's tries to connect
-)
+// leastSilent machines must fall silent before that is taken for an outage.
+const leastSilent = 100
 
 // A holder is what a timer knows of the machine that renews its lease. It is small, since the leader reads every timer often.
 type holder struct {

@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// longestStep is the most that the clock advances between two readings. It is
-// read every checkInterval, so a longer gap means that the process was not running.
-const longestStep = 2 * checkInterval
-
 // clock measures the time during which clients could have renewed: it stands
 // still without a leader and across a pause, and runs slow while renewals are
 // held up. It never runs ahead of real time.

@@ -8,10 +8,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// countDownStep is how often the leader logs what is left of a hold. A voter that
-// starts times the hold from the last such entry, so restarts do not make it begin again.
-const countDownStep = 10 * time.Second
-
 // A hold times the replicated [state.Hold], on the process's own clock. Like a lease it can end late, never early.
 type hold struct {
 	state.Hold

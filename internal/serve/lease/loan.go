@@ -16,12 +16,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// loanPage timers hold up either applier for about a millisecond.
-	loanPage = 8192
-	// loanPoll is how often either side looks at an applier that it waits for.
-	loanPoll = 20 * time.Millisecond
-)
+// loanPage timers hold up either applier for about a millisecond.
+const loanPage = 8192
 
 var errRebuilding = errors.New("the lease timers are being rebuilt")
 

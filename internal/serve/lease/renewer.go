@@ -24,19 +24,6 @@ const (
 	// A keep-alive counts once more for each usualCredential bytes of its credential.
 	maxUnanswered   = 1 << 17
 	usualCredential = 256
-	// commitTimeout, beyond what any commit takes, leaves a client with a 5 s TTL time to renew elsewhere.
-	commitTimeout = 2 * time.Second
-	// patientTimeout replaces it while renewals are as slow elsewhere.
-	// Sending clients away would then only add their reconnections to the load.
-	patientTimeout = 20 * time.Second
-	// leastTry is how long a batch has even at a replica that seems partitioned. An answer ends that verdict.
-	leastTry = 50 * time.Millisecond
-	// afterElection is how long a new leader has to answer what has waited for it.
-	afterElection = 150 * time.Millisecond
-	// margin is how long before its holder would give up a keep-alive is meant to be answered, here or elsewhere.
-	margin = 600 * time.Millisecond
-	// starvedRenewal is what one keep-alive takes a leader that has a tenth of a core.
-	starvedRenewal = 40 * time.Microsecond
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients

@@ -31,20 +31,10 @@ import (
 )
 
 const (
-	// slack covers the time from applying a renewal to the client hearing of it,
-	// from which the client counts its TTL.
-	slack = 500 * time.Millisecond
-	// grace is added to the slack while a holder may be on its way to another replica: some
-	// member's renewals are late, or an outage has just ended. A replica holds a keep-alive that long.
-	grace = commitTimeout
-	// checkInterval is how often due leases are looked for while any exist.
-	checkInterval = 200 * time.Millisecond
 	// A mass expiry goes in batches of expiryBatch leases. With expiriesInFlight of those, the applier always
 	// has the next one, and a renewal or a write waits behind no more.
 	expiryBatch      = 1024
 	expiriesInFlight = 4
-	// cutoffPause is how often an applier that has yet to reach a cutoff is looked at.
-	cutoffPause = 5 * time.Millisecond
 	// MostSlowdown is how many times slower leases age while most renewals are held
 	// up. The clock never stops for that, so an abandoned lease ends in any overload.
 	MostSlowdown = 10

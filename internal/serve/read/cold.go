@@ -24,8 +24,6 @@ type coldReads struct {
 	quick atomic.Bool
 }
 
-const quickLookup = 2 * time.Millisecond
-
 // await returns the reads that lookUp has not answered by the deadline, or at all. Its later answers are dropped.
 func (c *coldReads) await(reads []KeyRead, deadline time.Time, lookUp func([]KeyRead)) (late []KeyRead) {
 	if !c.mayStart(deadline) {

@@ -8,15 +8,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// crowdWidth is how many of a crowd may be on their way at once. They are a few milliseconds of work.
-	crowdWidth = 64
-	// longestTurn is when a call that is still on its way makes room for the next. It has a long
-	// range, a distant helper or no memory, and would otherwise keep quick ones waiting.
-	longestTurn = 25 * time.Millisecond
-	// crowdPatience is the longest wait for a turn. The client then does better at a replica that does not lag.
-	crowdPatience = 200 * time.Millisecond
-)
+// crowdWidth is how many of a crowd may be on their way at once. They are a few milliseconds of work.
+const crowdWidth = 64
 
 // A crowd is the large lists that come by the thousand to a replica that has been away, when its
 // watchers find their history gone. If they all shared a round, they would wake together, and reads of
@@ -34,7 +27,7 @@ func (c crowd) awaitTurn(ctx context.Context) (end func()) {
 			lapse.Stop()
 			leave()
 		}
-	case <-time.After(crowdPatience):
+	case <-time.After(turnTimeout):
 	case <-ctx.Done():
 	}
 	return nil

@@ -18,10 +18,6 @@ const (
 	largestPiece = 256 << 20
 	// recordSlack is what a stored record may have beyond its key and value.
 	recordSlack = 1 << 10
-	// lentIdleTime is how long a pin is kept for a peer that asks for no more, and may have died.
-	lentIdleTime = 2 * time.Minute
-	// lingerTime is the same once the scan seems over. It outlasts the peer's tries for a reply that was lost.
-	lingerTime = 3 * resumePatience
 )
 
 var errNotScan = errors.New("not a request for a piece of a scan")

@@ -19,7 +19,7 @@ type present struct {
 	// found is set by the first read index that the file reaches in time. That
 	// index covers whatever the replica had shown before its start.
 	found atomic.Bool
-	// index covers what moves no revision, such as a change of rights.
+	// index covers what moves no revision, such as a change of permissions.
 	index atomic.Uint64
 	// revision covers what comes without an index, such as an event.
 	revision atomic.Int64

@@ -18,12 +18,8 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-const (
-	// ridersInCall is how many small lists a helper's reply has room for.
-	ridersInCall = keyRepliesBytes / state.SmallListBytes
-	// longestRide ends a call to a helper that is heard, and does not answer.
-	longestRide = time.Minute
-)
+// ridersInCall is how many small lists a helper's reply has room for.
+const ridersInCall = keyRepliesBytes / state.SmallListBytes
 
 // A rider is a read that may be small. Exactly one of settle and proceed is called, and neither blocks.
 type rider interface {

@@ -23,14 +23,8 @@ import (
 // A piece of a scan is smaller when memory is short, and larger when one value needs it.
 const leastPiece, usualPiece = 32 << 10, 256 << 10
 
-// resumePatience is how long a scan that is under way looks for a replica to go on with. It outlasts an election.
-const resumePatience = 5 * time.Second
-
 // largestKeyRead is the most bytes of key and value that a Divertible is answered with.
 const largestKeyRead = 120 << 10
-
-// copyLimit is how long past its deadline a diverted read waits for its value to be read.
-const copyLimit = 100 * time.Millisecond
 
 // ErrLargeValue refuses a small read whose reply is large. Clients retry it.
 var ErrLargeValue = status.Error(codes.Unavailable, "swapline: this replica cannot read so large a value in time just now")
@@ -180,7 +174,7 @@ func (s *scan) findSource(ctx context.Context, holder peer.Address) {
 		s.answered, s.refused = false, false
 		s.reader.finish(ctx, s.reader.roundFor(s.Request), s)
 		again := s.refused || held && errors.Is(s.err, state.ErrScanLost)
-		if !again || !s.begun || time.Since(began) > resumePatience || !wait.Sleep(ctx, helperPause) {
+		if !again || !s.begun || time.Since(began) > resumeTimeout || !wait.Sleep(ctx, helperPause) {
 			return
 		}
 		if s.answered = false; held {

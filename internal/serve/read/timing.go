@@ -107,3 +107,46 @@ func (l limits) afterAbsence(absence time.Duration) limits {
 func (l limits) applyPatience(took time.Duration) time.Duration {
 	return max(min(took, l.answer-l.hop-took), applyLimit)
 }
+
+// For cold.go.
+const (
+	// A disk whose lookups take under quickLookup can work off those of a whole round at once.
+	quickLookup = 2 * time.Millisecond
+)
+
+// For crowd.go.
+const (
+	// longestTurn is when a call that is still on its way makes room for the next. It has a long
+	// range, a distant helper or no memory, and would otherwise keep quick ones waiting.
+	longestTurn = 25 * time.Millisecond
+	// turnTimeout is the longest wait for a turn. The client then does better at a replica that does not lag.
+	turnTimeout = 200 * time.Millisecond
+)
+
+// For pieces.go.
+const (
+	// lentIdleTime is how long a pin is kept for a peer that asks for no more, and may have died.
+	lentIdleTime = 2 * time.Minute
+	// lingerTime is the same once the scan seems over. It outlasts the peer's tries for a reply that was lost.
+	lingerTime = 3 * resumeTimeout
+)
+
+// For riders.go.
+const (
+	// longestRide ends a call to a helper that is heard, and does not answer.
+	longestRide = time.Minute
+)
+
+// For permissions.go.
+const (
+	// judgePause spaces the attempts to establish a new watcher's permissions.
+	judgePause = 100 * time.Millisecond
+)
+
+// For scan.go.
+const (
+	// resumeTimeout is how long a scan that is under way looks for a replica to go on with. It outlasts an election.
+	resumeTimeout = 5 * time.Second
+	// copyLimit is how long past its deadline a diverted read waits for its value to be read.
+	copyLimit = 100 * time.Millisecond
+)

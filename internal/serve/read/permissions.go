@@ -3,7 +3,6 @@ package read
 import (
 	"context"
 	"errors"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -12,9 +11,6 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
-
-// judgePause spaces the attempts to establish a new watcher's rights.
-const judgePause = 100 * time.Millisecond
 
 // Provisional reports whether a serializable read's error must be confirmed by a
 // linearizable one. The client may know of a grant or a revision from another
@@ -25,7 +21,7 @@ func Provisional(err error) bool {
 
 // A call that only this replica can carry out, such as a watch or a defragmentation,
 // may still need a peer to judge its caller. So it is authorised by a small read that
-// needs the same rights, and whose reply is dropped.
+// needs the same permissions, and whose reply is dropped.
 
 // MayObserve authorises what any user may see, such as this replica's status.
 func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {

@@ -1,0 +1,41 @@
+package region
+
+import "time"
+
+// For agent.go.
+const (
+	// A replica looks at its file every stepInterval, or every idleInterval if it has no region.
+	stepInterval = 100 * time.Millisecond
+	idleInterval = time.Second
+	// complaintInterval is how often the log names a step that keeps failing.
+	complaintInterval = 5 * time.Second
+)
+
+// For card.go.
+const (
+	// A card is given at once, perhaps on a new connection whose round trip is not yet known.
+	cardTimeout = time.Second
+	cardTrips   = 4
+)
+
+// For role.go.
+const (
+	// removalTimeout is how long a member that has sent its clients away waits to be removed, before it serves again.
+	removalTimeout = 5 * time.Second
+)
+
+// For switch.go.
+const (
+	// Replicas change their roles one at a time, so that each region's clients always have the others. These bound the wait for one.
+	voteTimeout   = 10 * time.Second
+	drainTimeout  = 30 * time.Second
+	returnTimeout = 5 * time.Second
+)
+
+// For yield.go.
+const (
+	// patrolInterval is how often a voter asks the standby whether it has taken over.
+	patrolInterval = 250 * time.Millisecond
+	// A read replica asks only once it has had no upstream for orphanedAfter, so that an election brings no crowd.
+	orphanedAfter = 2 * time.Second
+)
