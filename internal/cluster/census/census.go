@@ -22,15 +22,15 @@ var ErrUnknown = errors.New("swapline: this replica has yet to learn of the othe
 type Card struct {
 	ID                   uint64
 	Name                 string
-	Zone                 string `json:",omitempty"`
+	Zone                 string
 	PeerURLs, ClientURLs []string
-	ReadReplica          bool `json:",omitempty"`
+	ReadReplica          bool
 	// Prefixes are those of a partial replica.
-	Prefixes []string `json:",omitempty"`
+	Prefixes []string
 	// Fit is set if clients should come to it.
-	Fit bool `json:",omitempty"`
+	Fit bool
 	// Watches counts the streams whose clients would resume them elsewhere.
-	Watches int `json:",omitempty"`
+	Watches int
 }
 
 // Outdates reports whether the card is worth sending in place of the same replica's earlier one.

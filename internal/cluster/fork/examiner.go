@@ -2,7 +2,6 @@ package fork
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -116,13 +115,16 @@ func (e *Examiner) exchange(ctx context.Context, to peer.Address, worked bool) (
 	own.Working = own.Working || worked
 	ctx, cancel := context.WithTimeout(ctx, e.Network.Stretch(to, exchangeTimeout, exchangeTrips))
 	defer cancel()
-	body, _ := json.Marshal(own) // strings and numbers cannot fail
+	body, err := own.encode()
+	if err != nil {
+		return side{}
+	}
 	reply, err := e.Network.Call(ctx, to, peer.CallSides, body)
 	var other side
 	switch {
 	case err != nil && worked:
 		e.meetRival(context.WithoutCancel(ctx), to.URL, own)
-	case err != nil || json.Unmarshal(reply, &other) != nil:
+	case err != nil || other.decode(reply) != nil:
 	case !e.weigh(own, other):
 		return other
 	case !own.Searched: // both have seen the fork now
@@ -133,18 +135,18 @@ func (e *Examiner) exchange(ctx context.Context, to peer.Address, worked bool) (
 
 func (e *Examiner) serve(_ context.Context, from peer.Identity, body []byte) ([]byte, error) {
 	if e.Store.Identity().Cluster == 0 && len(e.former.Rivals) > 0 && from.Cluster == e.former.Cluster {
-		return json.Marshal(side{Rivals: e.former.Rivals}) // the other side may have no place for this disk, and nobody else knows both
+		return side{Rivals: e.former.Rivals}.encode() // the other side may have no place for this disk, and nobody else knows both
 	}
 	if from.Cluster == 0 || from.Cluster != e.Store.Identity().Cluster {
 		return nil, peer.ErrNoService
 	}
 	var other side
 	own, err := e.side()
-	if err = errors.Join(err, json.Unmarshal(body, &other)); err != nil {
+	if err = errors.Join(err, other.decode(body)); err != nil {
 		return nil, err
 	}
 	e.weigh(own, other)
-	return json.Marshal(own)
+	return own.encode()
 }
 
 // weigh acts on a fork, and reports whether there is one.

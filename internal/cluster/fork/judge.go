@@ -28,7 +28,7 @@ type side struct {
 	// Working is set if it hears a leader that has a majority, or did until a standoff.
 	Working bool
 	// Rivals are the peer URLs of the other side of its standoff, if it is in one.
-	Rivals []string `json:",omitempty"`
+	Rivals []string
 }
 
 // An outcome is what a member does about a fork.

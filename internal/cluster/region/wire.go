@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/memberpb"
 	"github.com/swapline/swapline/internal/cluster/region/regionpb"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
@@ -16,7 +17,7 @@ func encodeCard(c card) ([]byte, error) {
 	return proto.Marshal(&regionpb.Card{
 		Name: c.Name, Region: c.Region, PeerUrls: c.PeerURLs, Store: uint64(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, SilenceNanos: int64(c.Silence),
-		Regions: packRegions(c.Regions), Members: convert(c.Members, packMember), Applied: c.Applied, Revision: c.Revision,
+		Regions: packRegions(c.Regions), Members: memberpb.FromState(c.Members), Applied: c.Applied, Revision: c.Revision,
 	})
 }
 
@@ -26,13 +27,13 @@ func decodeCard(body []byte) (card, error) {
 	return card{
 		Name: c.Name, Region: c.Region, PeerURLs: c.PeerUrls, Store: state.StoreID(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, Silence: time.Duration(c.SilenceNanos),
-		Regions: unpackRegions(c.Regions), Members: convert(c.Members, unpackMember), Applied: c.Applied, Revision: c.Revision,
+		Regions: unpackRegions(c.Regions), Members: memberpb.ToState(c.Members), Applied: c.Applied, Revision: c.Revision,
 	}, err
 }
 
 func encodePromotion(order seed.Promotion) ([]byte, error) {
-	founder := func(name string) *regionpb.Member {
-		return &regionpb.Member{Name: name, PeerUrls: order.Founders[name]}
+	founder := func(name string) *memberpb.Member {
+		return &memberpb.Member{Name: name, PeerUrls: order.Founders[name]}
 	}
 	return proto.Marshal(&regionpb.Promotion{Regions: packRegions(order.Regions), Founders: convert(slices.Sorted(maps.Keys(order.Founders)), founder)})
 }
@@ -49,7 +50,7 @@ func decodePromotion(body []byte) (seed.Promotion, error) {
 
 func packRegions(r state.Regions) *regionpb.Regions {
 	region := func(r state.Region) *regionpb.Region {
-		return &regionpb.Region{Name: r.Name, Replicas: convert(r.Replicas, packMember)}
+		return &regionpb.Region{Name: r.Name, Replicas: memberpb.FromState(r.Replicas)}
 	}
 	takeover := func(t state.Takeover) *regionpb.Takeover {
 		return &regionpb.Takeover{Cluster: t.Cluster, Region: t.Region, AtUnixMicros: t.At, Kept: t.Kept}
@@ -59,7 +60,7 @@ func packRegions(r state.Regions) *regionpb.Regions {
 
 func unpackRegions(r *regionpb.Regions) state.Regions {
 	region := func(r *regionpb.Region) state.Region {
-		return state.Region{Name: r.GetName(), Replicas: convert(r.GetReplicas(), unpackMember)}
+		return state.Region{Name: r.GetName(), Replicas: memberpb.ToState(r.GetReplicas())}
 	}
 	takeover := func(t *regionpb.Takeover) state.Takeover {
 		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros, Kept: t.Kept}
@@ -67,15 +68,6 @@ func unpackRegions(r *regionpb.Regions) state.Regions {
 	return state.Regions{
 		Serial: r.GetSerial(), Primary: region(r.GetPrimary()), Standby: region(r.GetStandby()), Switching: r.GetSwitching(), Takeovers: convert(r.GetTakeovers(), takeover),
 	}
-}
-
-// packMember leaves out what only the member's own leader needs.
-func packMember(m state.Member) *regionpb.Member {
-	return &regionpb.Member{Id: m.ID, Name: m.Name, PeerUrls: m.PeerURLs, ClientUrls: m.ClientURLs, Learner: m.Learner}
-}
-
-func unpackMember(m *regionpb.Member) state.Member {
-	return state.Member{ID: m.Id, Name: m.Name, PeerURLs: m.PeerUrls, ClientURLs: m.ClientUrls, Learner: m.Learner}
 }
 
 func convert[From, To any](items []From, one func(From) To) (converted []To) {

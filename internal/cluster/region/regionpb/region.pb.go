@@ -9,6 +9,7 @@
 package regionpb
 
 import (
+	memberpb "github.com/swapline/swapline/internal/cluster/memberpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -36,7 +37,7 @@ type Card struct {
 	Working        bool                   `protobuf:"varint,8,opt,name=working,proto3" json:"working,omitempty"`
 	SilenceNanos   int64                  `protobuf:"varint,9,opt,name=silence_nanos,json=silenceNanos,proto3" json:"silence_nanos,omitempty"`
 	Regions        *Regions               `protobuf:"bytes,10,opt,name=regions,proto3" json:"regions,omitempty"`
-	Members        []*Member              `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
+	Members        []*memberpb.Member     `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"`
 	Applied        uint64                 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	Revision       int64                  `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
 	ReachesStandby bool                   `protobuf:"varint,14,opt,name=reaches_standby,json=reachesStandby,proto3" json:"reaches_standby,omitempty"`
@@ -144,7 +145,7 @@ func (x *Card) GetRegions() *Regions {
 	return nil
 }
 
-func (x *Card) GetMembers() []*Member {
+func (x *Card) GetMembers() []*memberpb.Member {
 	if x != nil {
 		return x.Members
 	}
@@ -176,7 +177,7 @@ func (x *Card) GetReachesStandby() bool {
 type Promotion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       *Regions               `protobuf:"bytes,1,opt,name=regions,proto3" json:"regions,omitempty"`
-	Founders      []*Member              `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
+	Founders      []*memberpb.Member     `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,7 +219,7 @@ func (x *Promotion) GetRegions() *Regions {
 	return nil
 }
 
-func (x *Promotion) GetFounders() []*Member {
+func (x *Promotion) GetFounders() []*memberpb.Member {
 	if x != nil {
 		return x.Founders
 	}
@@ -304,7 +305,7 @@ func (x *Regions) GetTakeovers() []*Takeover {
 type Region struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Replicas      []*Member              `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas      []*memberpb.Member     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,7 +347,7 @@ func (x *Region) GetName() string {
 	return ""
 }
 
-func (x *Region) GetReplicas() []*Member {
+func (x *Region) GetReplicas() []*memberpb.Member {
 	if x != nil {
 		return x.Replicas
 	}
@@ -421,87 +422,11 @@ func (x *Takeover) GetKept() int64 {
 	return 0
 }
 
-type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	PeerUrls      []string               `protobuf:"bytes,3,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
-	ClientUrls    []string               `protobuf:"bytes,4,rep,name=client_urls,json=clientUrls,proto3" json:"client_urls,omitempty"`
-	Learner       bool                   `protobuf:"varint,5,opt,name=learner,proto3" json:"learner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Member) Reset() {
-	*x = Member{}
-	mi := &file_internal_cluster_region_regionpb_region_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Member) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Member) ProtoMessage() {}
-
-func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_region_regionpb_region_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Member.ProtoReflect.Descriptor instead.
-func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_region_regionpb_region_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Member) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Member) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Member) GetPeerUrls() []string {
-	if x != nil {
-		return x.PeerUrls
-	}
-	return nil
-}
-
-func (x *Member) GetClientUrls() []string {
-	if x != nil {
-		return x.ClientUrls
-	}
-	return nil
-}
-
-func (x *Member) GetLearner() bool {
-	if x != nil {
-		return x.Learner
-	}
-	return false
-}
-
 var File_internal_cluster_region_regionpb_region_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\"\xc5\x03\n" +
+	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\xc5\x03\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1b\n" +
@@ -514,13 +439,13 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\rsilence_nanos\x18\t \x01(\x03R\fsilenceNanos\x122\n" +
 	"\aregions\x18\n" +
 	" \x01(\v2\x18.swapline.region.RegionsR\aregions\x121\n" +
-	"\amembers\x18\v \x03(\v2\x17.swapline.region.MemberR\amembers\x12\x18\n" +
+	"\amembers\x18\v \x03(\v2\x17.swapline.member.MemberR\amembers\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x1a\n" +
 	"\brevision\x18\r \x01(\x03R\brevision\x12'\n" +
 	"\x0freaches_standby\x18\x0e \x01(\bR\x0ereachesStandby\"t\n" +
 	"\tPromotion\x122\n" +
 	"\aregions\x18\x01 \x01(\v2\x18.swapline.region.RegionsR\aregions\x123\n" +
-	"\bfounders\x18\x02 \x03(\v2\x17.swapline.region.MemberR\bfounders\"\xde\x01\n" +
+	"\bfounders\x18\x02 \x03(\v2\x17.swapline.member.MemberR\bfounders\"\xde\x01\n" +
 	"\aRegions\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x121\n" +
 	"\aprimary\x18\x02 \x01(\v2\x17.swapline.region.RegionR\aprimary\x121\n" +
@@ -529,19 +454,12 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\ttakeovers\x18\x05 \x03(\v2\x19.swapline.region.TakeoverR\ttakeovers\"Q\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\breplicas\x18\x02 \x03(\v2\x17.swapline.region.MemberR\breplicas\"v\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.swapline.member.MemberR\breplicas\"v\n" +
 	"\bTakeover\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12$\n" +
 	"\x0eat_unix_micros\x18\x03 \x01(\x03R\fatUnixMicros\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\x03R\x04kept\"\x84\x01\n" +
-	"\x06Member\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
-	"\tpeer_urls\x18\x03 \x03(\tR\bpeerUrls\x12\x1f\n" +
-	"\vclient_urls\x18\x04 \x03(\tR\n" +
-	"clientUrls\x12\x18\n" +
-	"\alearner\x18\x05 \x01(\bR\alearnerB?Z=github.com/swapline/swapline/internal/cluster/region/regionpbb\x06proto3"
+	"\x04kept\x18\x04 \x01(\x03R\x04keptB?Z=github.com/swapline/swapline/internal/cluster/region/regionpbb\x06proto3"
 
 var (
 	file_internal_cluster_region_regionpb_region_proto_rawDescOnce sync.Once
@@ -555,24 +473,24 @@ func file_internal_cluster_region_regionpb_region_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_region_regionpb_region_proto_rawDescData
 }
 
-var file_internal_cluster_region_regionpb_region_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_region_regionpb_region_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_cluster_region_regionpb_region_proto_goTypes = []any{
-	(*Card)(nil),      // 0: swapline.region.Card
-	(*Promotion)(nil), // 1: swapline.region.Promotion
-	(*Regions)(nil),   // 2: swapline.region.Regions
-	(*Region)(nil),    // 3: swapline.region.Region
-	(*Takeover)(nil),  // 4: swapline.region.Takeover
-	(*Member)(nil),    // 5: swapline.region.Member
+	(*Card)(nil),            // 0: swapline.region.Card
+	(*Promotion)(nil),       // 1: swapline.region.Promotion
+	(*Regions)(nil),         // 2: swapline.region.Regions
+	(*Region)(nil),          // 3: swapline.region.Region
+	(*Takeover)(nil),        // 4: swapline.region.Takeover
+	(*memberpb.Member)(nil), // 5: swapline.member.Member
 }
 var file_internal_cluster_region_regionpb_region_proto_depIdxs = []int32{
 	2, // 0: swapline.region.Card.regions:type_name -> swapline.region.Regions
-	5, // 1: swapline.region.Card.members:type_name -> swapline.region.Member
+	5, // 1: swapline.region.Card.members:type_name -> swapline.member.Member
 	2, // 2: swapline.region.Promotion.regions:type_name -> swapline.region.Regions
-	5, // 3: swapline.region.Promotion.founders:type_name -> swapline.region.Member
+	5, // 3: swapline.region.Promotion.founders:type_name -> swapline.member.Member
 	3, // 4: swapline.region.Regions.primary:type_name -> swapline.region.Region
 	3, // 5: swapline.region.Regions.standby:type_name -> swapline.region.Region
 	4, // 6: swapline.region.Regions.takeovers:type_name -> swapline.region.Takeover
-	5, // 7: swapline.region.Region.replicas:type_name -> swapline.region.Member
+	5, // 7: swapline.region.Region.replicas:type_name -> swapline.member.Member
 	8, // [8:8] is the sub-list for method output_type
 	8, // [8:8] is the sub-list for method input_type
 	8, // [8:8] is the sub-list for extension type_name
@@ -591,7 +509,7 @@ func file_internal_cluster_region_regionpb_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_region_regionpb_region_proto_rawDesc), len(file_internal_cluster_region_regionpb_region_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
