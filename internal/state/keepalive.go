@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/swapline/swapline/internal/state/auth"
@@ -127,6 +128,12 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 			return nil, err
 		}
 	}
+	var job jobCursor
+	if slices.ContainsFunc(callers, func(p *auth.Principal) bool { return p != nil && !p.IsRoot() }) {
+		if job, err = loadJobCursor(u.r); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(k.asks, func(a, b leaseAsk) int {
 		if a.id == b.id { // the file gets the first one's client
 			return int(a.place - b.place)
@@ -138,19 +145,46 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 	for i, ask := range k.asks {
 		if last := k.asks[max(i-1, 0)]; i > 0 && last.id == ask.id && last.credential == ask.credential {
 			ttls[ask.place] = ttls[last.place]
-		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], LeaseStamp{ask.id, stamp}, ask.client); err != nil {
+		} else if ttls[ask.place], err = u.renewFor(callers[ask.credential], LeaseStamp{ask.id, stamp}, ask.client, job.id != 0); err != nil {
 			return nil, err
 		}
 	}
 	return ttls, nil
 }
 
-// renewFor returns the TTL that answers a keep-alive.
-func (u *update) renewFor(caller *auth.Principal, s LeaseStamp, client uint32) (ttl int64, _ error) {
-	if may, err := mayRenew(u.r, caller, s.ID); !may {
+// renewFor returns the TTL that answers a keep-alive. Finding a lease's keys costs far more than renewing it,
+// so it notes the spans that held them. A job may have parked some where a note would not know of them.
+func (u *update) renewFor(caller *auth.Principal, s LeaseStamp, client uint32, inJob bool) (ttl int64, _ error) {
+	if caller == nil || caller.Authenticated() != nil {
+		return Unsettled, nil
+	}
+	if caller.IsRoot() || !inJob && u.writesNotedSpans(caller, s.ID) {
+		return u.renewLease(s, client)
+	}
+	var spans []byte
+	may, err := permitted(accessLease(u.r, caller, func(key []byte) (schema.Span, bool) {
+		span, ok := caller.Writable(key)
+		spans = schema.AppendBytes(schema.AppendBytes(spans, span.From), span.To)
+		return span, ok
+	}, s.ID))
+	if !may {
 		return Unsettled, err
 	}
-	return u.renewLease(s, client)
+	if ttl, err = u.renewLease(s, client); ttl > 0 && !inJob {
+		u.batch.SetNote(schema.LeaseKeysBucket, uint64(s.ID), string(spans))
+	}
+	return ttl, err
+}
+
+// writesNotedSpans reports whether a lease's keys are known to lie in spans that the caller may write.
+func (u *update) writesNotedSpans(caller *auth.Principal, id int64) bool {
+	spans, ok := u.batch.Note(schema.LeaseKeysBucket, uint64(id))
+	for d := (schema.Decoder{Rest: []byte(spans)}); ok && len(d.Rest) > 0; {
+		from, to := d.Bytes(), d.Bytes()
+		allowed, found := caller.Writable(from)
+		ok = found && (allowed.To == nil || len(to) > 0 && bytes.Compare(to, allowed.To) <= 0)
+	}
+	return ok
 }
 
 // judge returns the TTL that answers k in r, and who sent it.
@@ -178,7 +212,11 @@ func mayRenew(r backend.Reader, caller *auth.Principal, id int64) (bool, error) 
 	if caller == nil {
 		return false, nil
 	}
-	err := accessLease(r, caller, caller.Writable, id)
+	return permitted(accessLease(r, caller, caller.Writable, id))
+}
+
+// permitted tells a check's refusal from its failure.
+func permitted(err error) (bool, error) {
 	if isRefusal(err) {
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -62,5 +64,45 @@ func TestKeepAlivesNameTheirClientsOnlyFromVersionFour(t *testing.T) {
 	const before = state.ClientsSince - 1
 	if got := state.KeepAlives(named).WithoutTokens(before); !slices.Equal(got, state.KeepAlives(plain).WithoutTokens(before)) {
 		t.Errorf("an older cluster's log would get %x", got)
+	}
+}
+
+func TestRenewalsFollowEveryChangeOfKeysAndRights(t *testing.T) {
+	s, _ := leasedStore(t)
+	random := rand.New(rand.NewPCG(3, 4))
+	keys := []string{"a", "b1", "b2", "mine/a", "theirs", "z"}
+	spans := [][2]string{{"a", ""}, {"b", "b2"}, {"b", "c"}, {"t", "u"}, {"t", "\x00"}}
+	leaseOf := map[string]int64{"mine/a": 1, "theirs": 2}
+	granted := map[[2]string]bool{{"mine/", "mine0"}: true}
+	writable := func(key string) (may bool) {
+		for span, on := range granted {
+			may = may || on && schema.SpanOf([]byte(span[0]), []byte(span[1])).Holds([]byte(key))
+		}
+		return may
+	}
+	user := state.Credential{CommonName: "user"}
+	for round := range 250 {
+		key, span := keys[random.IntN(len(keys))], spans[random.IntN(len(spans))]
+		from, end := []byte(span[0]), []byte(span[1])
+		if random.IntN(3) == 0 {
+			leaseOf[key] = random.Int64N(3)
+			s.Do(&pb.PutRequest{Key: []byte(key), Lease: leaseOf[key]})
+			if err := s.Flush(t.Context()); err != nil { // nothing is noted of keys that were only just written
+				t.Fatal(err)
+			}
+		} else if granted[span] = !granted[span]; granted[span] {
+			s.Do(&pb.AuthRoleGrantPermissionRequest{Name: "role", Perm: &authpb.Permission{PermType: authpb.Permission_WRITE, Key: from, RangeEnd: end}})
+		} else {
+			s.Do(&pb.AuthRoleRevokePermissionRequest{Role: "role", Key: from, RangeEnd: end})
+		}
+		want := []int64{10, 20}
+		for key, id := range leaseOf {
+			if id != 0 && !writable(key) {
+				want[id-1] = state.Unsettled
+			}
+		}
+		if got := s.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1, Credential: user}, {ID: 2, Credential: user}})); !slices.Equal(got.TTLs, want) {
+			t.Fatalf("round %d: got %+v, want %v, with keys %v and rights %v", round, got, want, leaseOf, granted)
+		}
 	}
 }

@@ -236,6 +236,7 @@ func (u *update) deleteKeysOf(id int64, keys keySource, from []byte) error {
 func (u *update) dropLease(id int64) {
 	u.releaseLease(id)
 	u.batch.Delete(schema.LeaseBucket, leaseKey(id, nil))
+	u.batch.DropNote(schema.LeaseKeysBucket, uint64(id))
 	u.effects.Leases = append(u.effects.Leases, LeaseChange{LeaseStamp: LeaseStamp{id, u.index}})
 }
 

@@ -132,6 +132,7 @@ func (b *Batch) Delete(bucket Bucket, key []byte) { b.write(bucket, change{key: 
 func (b *Batch) write(bucket Bucket, c change) {
 	b.upper.set(bucket, c)
 	b.parent.generation.memo.forget(bucket, c.key)
+	b.parent.generation.notes.forget(bucket, c.key)
 	if bucket == b.lastRead.bucket {
 		b.lastRead.key = nil
 	}

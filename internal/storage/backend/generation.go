@@ -14,7 +14,8 @@ import (
 // writes it. The flusher never touches the state of another generation, and
 // nobody but Close waits for it to end.
 type generation struct {
-	memo memo // the applier's
+	memo  memo  // the applier's
+	notes notes // likewise
 
 	handle *Handle
 	file   *file
