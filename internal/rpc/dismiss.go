@@ -52,14 +52,16 @@ func (s *Server) Calls() (count int) {
 }
 
 // MayMove reports whether to send this stream elsewhere to spread the load, and takes that as done.
-// No server can tell where a client will resume, or whether it has anywhere else. So once a connection
-// has lost a stream, those that it opens later are left alone for the given time.
+// No server can tell where a client will resume, or whether it has anywhere else. Even with other endpoints,
+// it may pick this one by chance. So a stream that comes back is moved once more, and then left alone for the given time.
 func (s *Stream) MayMove(rest time.Duration) bool {
 	c := s.conn
 	c.mu.Lock()
 	defer c.unlock()
 	if now := time.Now().Unix(); now >= c.moves.restsUntil {
 		c.moves = moves{lastMovable: c.lastID, restsUntil: now + int64(rest.Seconds())}
+	} else if s.id > c.moves.lastMovable && !c.moves.cameBack {
+		c.moves.lastMovable, c.moves.cameBack = c.lastID, true
 	}
 	return s.id <= c.moves.lastMovable
 }
@@ -67,5 +69,6 @@ func (s *Stream) MayMove(rest time.Duration) bool {
 // moves is a connection's record for [Stream.MayMove].
 type moves struct {
 	lastMovable uint32
+	cameBack    bool
 	restsUntil  int64 // in Unix seconds
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	testpb "google.golang.org/grpc/interop/grpc_testing"
@@ -32,6 +33,20 @@ func TestADismissedServerGivesPagesToClientsThatOfferBothVersions(t *testing.T) 
 		}
 		if _, err := f.client().UnaryCall(t.Context(), new(testpb.SimpleRequest)); status.Code(err) != codes.Unavailable {
 			t.Errorf("a gRPC call ended with %v", err)
+		}
+	}
+}
+
+func TestAStreamThatKeepsComingBackIsMovedTwice(t *testing.T) {
+	c := &conn{server: start(t, setup{}).Server}
+	for i, want := range []bool{true, true, false, false} {
+		c.lastID = uint32(2*i + 1)
+		s := new(Stream)
+		s.conn, s.id = c, c.lastID
+		for range 2 { // a move may be put off
+			if got := s.MayMove(time.Hour); got != want {
+				t.Errorf("after %d moves, MayMove gave %v", i, got)
+			}
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 	patience = 10
 	// A round moves this share of a replica's streams, and at least leastMoved.
 	movedShare = 0.03
-	leastMoved = 2
+	leastMoved = 8
 )
 
 // Balance has move send some of this replica's watch streams elsewhere whenever it has over its share, until ctx ends.
