@@ -101,6 +101,19 @@ func TestADeposedLeaderConfirmsNoRead(t *testing.T) {
 	storetest.Equal(t, "outcome", <-outcome, ErrNotLeader)
 }
 
+func TestAPollThatIsConfirmedWhenItsTimeIsUpGivesItsIndex(t *testing.T) {
+	r := newRig(t)
+	late, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 100 {
+		confirmed := make(chan uint64, 1)
+		confirmed <- 7
+		index, err := r.awaitPoll(late, 1, confirmed, time.Hour)
+		must(t, err)
+		storetest.Equal(t, "index", index, 7)
+	}
+}
+
 func TestASwapIsAcknowledgedOnlyOnceItIsDurableAndPublished(t *testing.T) {
 	r := newRig(t)
 	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 3, 1)) // entries that will lose

@@ -118,6 +118,9 @@ func (n *Node) awaitPoll(ctx context.Context, number uint64, confirmed <-chan ui
 			}
 			return index, nil
 		case <-ctx.Done():
+			if len(confirmed) > 0 { // this goroutine was kept waiting, and a refusal would be no quicker now
+				continue
+			}
 			return 0, context.Cause(ctx)
 		case <-timer.C:
 		}
