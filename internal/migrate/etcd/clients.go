@@ -23,8 +23,12 @@ import (
 	"google.golang.org/grpc"
 )
 
-// readingLimit is how long calls may be held back while etcd's metrics are read.
-const readingLimit = time.Second
+const (
+	// readingLimit is how long calls may be held back while etcd's metrics are read.
+	readingLimit = time.Second
+	// stragglerLimit outlasts a call whose proposal etcd has dropped in an election, and which ends only at its timeout.
+	stragglerLimit = 10 * time.Second
+)
 
 var (
 	// servingData are the services that an application needs. Monitoring uses the others.
@@ -36,15 +40,19 @@ var (
 // A tally counts the calls that this replica makes to etcd.
 type tally struct {
 	// gate lets a reading have no call under way, so that both sides have counted the same ones.
-	gate    *semaphore.Weighted
+	gate *semaphore.Weighted
+	// recent is held by the calls that have begun since the last reading was asked for.
+	recent  atomic.Pointer[semaphore.Weighted]
 	watches atomic.Int64
 
 	mu    sync.Mutex
 	calls map[string]int64 // by method
 }
 
-func newTally() tally {
-	return tally{gate: semaphore.NewWeighted(math.MaxInt32), calls: map[string]int64{}}
+func newTally() *tally {
+	t := &tally{gate: semaphore.NewWeighted(math.MaxInt32), calls: map[string]int64{}}
+	t.recent.Store(semaphore.NewWeighted(math.MaxInt32))
+	return t
 }
 
 func (t *tally) pass(ctx context.Context, call func() error) error {
@@ -52,7 +60,27 @@ func (t *tally) pass(ctx context.Context, call func() error) error {
 		return fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	defer t.gate.Release(1)
+	if recent := t.recent.Load(); recent.TryAcquire(1) {
+		defer recent.Release(1)
+	}
 	return call()
+}
+
+// atRest runs a reading while no call is under way. It first waits for those that have begun, and holds back no others meanwhile.
+func (t *tally) atRest(ctx context.Context, reading func(context.Context) error) error {
+	const slow = "etcd is slow to answer: %w"
+	patient, cancel := context.WithTimeout(ctx, stragglerLimit)
+	defer cancel()
+	if err := t.recent.Swap(semaphore.NewWeighted(math.MaxInt32)).Acquire(patient, math.MaxInt32); err != nil {
+		return fmt.Errorf(slow, err)
+	}
+	ctx, cancel = context.WithTimeout(ctx, readingLimit)
+	defer cancel()
+	if err := t.gate.Acquire(ctx, math.MaxInt32); err != nil {
+		return fmt.Errorf(slow, err)
+	}
+	defer t.gate.Release(math.MaxInt32)
+	return reading(ctx)
 }
 
 func (t *tally) count(method string) {
@@ -95,14 +123,18 @@ func (c *Cluster) Traffic(ctx context.Context) (Traffic, error) {
 	if err != nil {
 		return Traffic{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, readingLimit)
-	defer cancel()
-	if err := c.own.gate.Acquire(ctx, math.MaxInt32); err != nil {
-		return Traffic{}, fmt.Errorf("etcd is slow to answer: %w", err)
-	}
-	defer c.own.gate.Release(math.MaxInt32)
+	var sum Traffic
+	err = c.own.atRest(ctx, func(ctx context.Context) (err error) {
+		sum, err = c.othersTraffic(ctx, members)
+		return err
+	})
+	return sum, err
+}
+
+// othersTraffic takes this replica's calls off what the members have counted.
+func (c *Cluster) othersTraffic(ctx context.Context, members []*member) (Traffic, error) {
 	readings := make([]Traffic, len(members))
-	err = askEach(ctx, len(members), func(ctx context.Context, i int) (err error) {
+	err := askEach(ctx, len(members), func(ctx context.Context, i int) (err error) {
 		readings[i], err = c.readMetrics(ctx, members[i].url+"/metrics")
 		return err
 	})

@@ -70,7 +70,7 @@ type Cluster struct {
 	current  atomic.Int32
 	token    atomic.Pointer[string]
 	logins   singleflight.Group
-	own      tally
+	own      *tally
 }
 
 type member struct {
