@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509/pkix"
 	"fmt"
-	"math/big"
 	"os"
 	"slices"
 	"strings"
@@ -15,7 +14,7 @@ import (
 )
 
 // revocations has the revoked serial numbers under each issuer.
-type revocations map[issuerName]map[serialNumber]struct{}
+type revocations map[issuerName]serialSet
 
 // An issuerName is a distinguished name without what RFC 5280, section 7.1, says
 // to ignore: letter case, extra spaces, and the way in which a letter is composed.
@@ -30,10 +29,6 @@ func normalise(name pkix.Name) issuerName {
 	slices.Sort(parts)
 	return issuerName(strings.Join(parts, ","))
 }
-
-type serialNumber string
-
-func serialOf(number *big.Int) serialNumber { return serialNumber(number.Bytes()) }
 
 func loadRevocations(path string) (revocations, error) {
 	if path == "" {
@@ -64,10 +59,10 @@ func loadRevocations(path string) (revocations, error) {
 func (r revocations) add(issuer issuerName, serial serialNumber) {
 	serials := r[issuer]
 	if serials == nil {
-		serials = map[serialNumber]struct{}{}
+		serials = serialSet{}
 		r[issuer] = serials
 	}
-	serials[serial] = struct{}{}
+	serials.add(serial)
 }
 
 // check refuses a certificate that is listed under its issuer, or under any authority above that.
@@ -79,7 +74,7 @@ func (r revocations) check(state tls.ConnectionState) error {
 		for i, highest := range chain {
 			serials := r[normalise(highest.Issuer)]
 			for _, cert := range chain[:i+1] {
-				if _, listed := serials[serialOf(cert.SerialNumber)]; listed {
+				if serials.has(serialOf(cert.SerialNumber)) {
 					return fmt.Errorf("the certificate of %q has been revoked: %q lists serial number %X", cert.Subject.CommonName, highest.Issuer, cert.SerialNumber)
 				}
 			}

@@ -31,7 +31,7 @@ func TestOpenConnectionsKeepNoReplacedRevocationList(t *testing.T) {
 	const entries, editions = 30_000, 16
 	authority, revoked := certstest.Authority(t, "clients"), make([]certstest.Pair, entries)
 	for i := range revoked {
-		revoked[i].Leaf = &x509.Certificate{SerialNumber: big.NewInt(int64(i + 1))}
+		revoked[i].Leaf = &x509.Certificate{SerialNumber: new(big.Int).Lsh(big.NewInt(int64(i+1)), 18*8)}
 	}
 	list, edition := authority.Revoke(t), authority.Revoke(t, revoked...)
 	flags := []string{"--trusted-ca-file=" + authority.CertFile, "--client-crl-file=" + list, "--enable-pprof"}
@@ -64,8 +64,8 @@ func TestOpenConnectionsKeepNoReplacedRevocationList(t *testing.T) {
 	for range editions {
 		publishAndConnect()
 	}
-	// One list takes over 50 bytes for each entry.
-	if grown := liveBytes() - before; grown > editions*entries*20 {
+	// One list takes over 20 bytes for each entry.
+	if grown := liveBytes() - before; grown > editions*entries*14 {
 		t.Errorf("%d connections, each opened under another edition of the list, hold %d MB", editions, grown>>20)
 	} else {
 		t.Logf("the heap has grown by %d KB", grown>>10)
@@ -87,6 +87,8 @@ func TestRevocationInAHugeListClosesItsConnectionInTime(t *testing.T) {
 	})
 
 	s.must(os.Rename(list+".new", list))
+	began := time.Now()
+	defer func() { t.Log("it took", time.Since(began)) }()
 	if !client.ActiveConnection().WaitForStateChange(s.within(promised), connectivity.Ready) {
 		t.Errorf("the connection was still open after %v", promised)
 	}
