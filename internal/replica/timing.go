@@ -8,8 +8,9 @@ const (
 	settleTimeout   = 2 * time.Second
 	// handOverTrips round trips are added to each: the successor catches up, is elected and commits.
 	handOverTrips = 3
-	// jobTimeout is how long a job can put off a shutdown. All of it then fits in the 30 s that Kubernetes allows.
-	jobTimeout = 18 * time.Second
+	// jobTimeout is how long a job can put off a shutdown. With the other limits, round trips of 600 ms
+	// and a last flush, all of it then fits in the 30 s that Kubernetes allows.
+	jobTimeout = 15 * time.Second
 	// resignBeats heartbeats carry an outvoted replica's hash to the others before it stops, so that they report it too.
 	resignBeats = 3
 	// keyCountAge is how long a count of the keys is kept, since the status page gathers all metrics several times a second.
