@@ -20,7 +20,7 @@ import (
 const (
 	ballastPrefix = "torture/ballast/"
 	ballastValue  = 3 << 10
-	// ballastBatch values make one transaction of 200 KB while loading.
+	// While loading, a transaction has at most ballastBatch values, and fewer if they are larger than usual.
 	ballastBatch = 64
 	// ballastWriters bounds the ballast's writes in flight.
 	ballastWriters = 8
@@ -64,10 +64,11 @@ func (w *Workload) loadBallast(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(ballastWriters)
-	for first := int64(0); first < w.ballastKeys() && ctx.Err() == nil; first += ballastBatch {
+	together := int64(min(max(ballastBatch*ballastValue/w.ballastSize(), 1), ballastBatch))
+	for first := int64(0); first < w.ballastKeys() && ctx.Err() == nil; first += together {
 		group.Go(func() error {
 			batch := new(pb.TxnRequest)
-			for n := first; n < min(first+ballastBatch, w.ballastKeys()); n++ {
+			for n := first; n < min(first+together, w.ballastKeys()); n++ {
 				batch.Success = append(batch.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: w.ballastPut(n)}})
 			}
 			return w.anyReplica(ctx, func(ctx context.Context, r *replica) error {

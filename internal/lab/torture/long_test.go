@@ -5,6 +5,7 @@ package torture_test
 import (
 	"context"
 	"errors"
+	"math"
 	"path/filepath"
 	"testing"
 	"time"
@@ -30,6 +31,17 @@ func TestNoReplicaFreezesInASwap(t *testing.T) {
 		Command: []string{clustertest.Binary(t), "serve"}, Dir: t.ArtifactDir(),
 		Voters: 3, ReadReplicas: 1, Duration: 12 * time.Second, Faults: []string{"partition", "defragment", "move-leader"},
 	})
+}
+
+func TestBallastMayHaveTheLargestValuesThatItsFlagAllows(t *testing.T) {
+	t.Parallel()
+	report, err := torture.Run(t.Context(), torture.Options{
+		Command: []string{clustertest.Binary(t), "serve"}, Dir: t.ArtifactDir(), Voters: 1,
+		Load: torture.Load{Rate: 100, Ballast: 8 << 20, BallastValue: math.MaxUint16},
+	})
+	if must(t, err); !report.Passed() {
+		t.Error(report)
+	}
 }
 
 func TestPromisesHoldOnSickDisks(t *testing.T) {
