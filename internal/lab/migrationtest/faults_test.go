@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -52,30 +53,65 @@ func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 			m.check(c.WaitHealthy(m.ctx))
 		}
 	}
-	for _, n := range m.etcd.Nodes() { // one of them has the watch
-		leader, err := m.etcd.Leader(m.ctx)
-		m.check(err)
+	leader, err := m.etcd.Leader(m.ctx)
+	m.check(err)
+	for _, n := range m.etcd.Others(leader) { // one of the three has the watch
 		n.Pause()
 		m.requireEtcdGoesOnWithout(n)
-		if n != leader {
-			n.Resume()
-			continue
-		}
-		n.Kill() // a leader of etcd that resumes may revoke live leases, by its old timers
-		m.check(n.Start())
-		m.check(m.etcd.WaitHealthy(m.ctx))
+		n.Resume()
 	}
+	expiredBefore := m.leasesExpiredBy(leader)
+	leader.Pause()
+	m.requireEtcdGoesOnWithout(leader)
+	exposed := m.etcdsLeases()
+	leader.Resume()
+	m.check(m.etcd.WaitHealthy(m.ctx))
 	m.eventually(func() error { return m.run(true, "Both have", "check") })
+	expired := m.leasesExpiredBy(leader) - expiredBefore
 	m.cut()
 	m.etcd.KillAll()
 	time.Sleep(2 * time.Second)
 
 	m.check(clients.Finish(m.ctx))
-	report, err := torture.Check(path)
-	m.check(err)
+	report := m.checkExcusing(path, exposed, expired)
 	if t.Log(report); !report.Passed() || report.Counts[history.Writes] < 100 || report.Counts[history.Renewals] == 0 {
 		t.Error("a promise was broken, or little was checked")
 	}
+}
+
+// leasesExpiredBy counts the leases that a member of etcd has ended by its own timers.
+func (m *move) leasesExpiredBy(n *cluster.Node) int {
+	count, err := n.Metric(m.ctx, "etcd_debugging_server_lease_expired_total")
+	m.check(err)
+	return int(count)
+}
+
+func (m *move) etcdsLeases() []*pb.LeaseStatus {
+	leader, err := m.etcd.Leader(m.ctx)
+	m.check(err)
+	reply, err := pb.NewLeaseClient(leader.Conn()).LeaseLeases(m.ctx, &pb.LeaseLeasesRequest{})
+	m.check(err)
+	return reply.Leases
+}
+
+// checkExcusing checks a history in which a deposed leader of etcd resumed. By its old timers, that may end leases which its
+// successor has renewed. So those that were exposed to it may end early, but no more of them than it says it has expired.
+func (m *move) checkExcusing(path string, exposed []*pb.LeaseStatus, expired int) *history.Report {
+	recorded, err := history.Load(path)
+	m.check(err)
+	report := history.Check(recorded)
+	early := report.Broken[history.LeasesLast]
+	if m.t.Logf("the resumed leader expired %d of %d leases", expired, len(exposed)); early == nil || early.Count > expired {
+		return report
+	}
+	m.t.Logf("%d ended early", early.Count)
+	for _, lease := range exposed {
+		recorded.Records = append(recorded.Records, &history.Record{Outcome: history.Unknown, Lease: &history.Lease{Verb: history.Revoke, ID: lease.ID}})
+	}
+	if history.Check(recorded).Broken[history.LeasesLast] == nil {
+		delete(report.Broken, history.LeasesLast)
+	}
+	return report
 }
 
 func (m *move) requireEtcdGoesOnWithout(paused *cluster.Node) {
