@@ -14,7 +14,7 @@ func (s *stage) awaitEndOfHold(n *node) {
 	index := float64(s.status(n).RaftIndex)
 	for _, peer := range s.Others(n) {
 		s.eventually(peer.Name+" trims its log", func() error {
-			if first := s.metric(peer, "swapline_log_first_index"); first <= index+1 {
+			if first := s.metric(peer, firstInLog); first <= index+1 {
 				s.fill(peer, "lag/", keptEntries, 10)
 				return fmt.Errorf("it begins at %v", first)
 			}

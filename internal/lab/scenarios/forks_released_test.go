@@ -57,7 +57,7 @@ func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
 func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogStandsOff(t *testing.T) {
 	m, first := outgrowPeers(t, "--snapshot-count=8", "--snapshot-catchup-entries=2")
 	m.fill(first, "later/", 50, 1) // a start forgets what was trimmed
-	m.awaitMetric(first, "swapline_log_first_index", 100)
+	m.awaitMetric(first, firstInLog, 100)
 	m.Heal()
 	m.awaitLog(first, standoff)
 	m.serveNothing(first)
@@ -104,7 +104,7 @@ func TestFirstVoterThatTrimmedItsLogGivesWayToTheThirdRelease(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m, first, peers := outgrowThirdRelease(t, append(flags, "--snapshot-count=8", "--snapshot-catchup-entries=2")...)
 			m.fill(first, "later/", 50, 1) // a start forgets what was trimmed
-			m.awaitMetric(first, "swapline_log_first_index", 100)
+			m.awaitMetric(first, firstInLog, 100)
 			m.Heal()
 			m.awaitGivingWay(first)
 			m.whole(m.Nodes()...)

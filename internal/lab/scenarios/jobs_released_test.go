@@ -23,8 +23,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-const appliedEntries = "etcd_server_proposals_applied_total"
-
 // startHalfUpgraded runs three voters, of which only old has the third release.
 func startHalfUpgraded(t *testing.T) (s *stage, upgraded, old *node, finish func()) {
 	t.Helper()

@@ -57,13 +57,12 @@ func (f fetching) trickle() {
 
 // lagAs is lag for a cluster that needs a login.
 func (f fetching) lagAs(root *clientv3.Client) {
-	f.Partition(cluster.Reset, f.behind)
-	for i := range 8 * keptEntries {
-		_, err := root.Put(f.within(patience), "lag", "")
-		if f.must(err); i%(2*keptEntries) == 0 {
-			time.Sleep(200 * time.Millisecond) // a log is trimmed only after a flush
+	f.t.Helper()
+	f.lagBy(func(entries int) {
+		for range entries {
+			f.succeeds(root.Put(f.within(patience), "lag", ""))
 		}
-	}
+	}, f.behind)
 }
 
 func nothing(fetching) {}

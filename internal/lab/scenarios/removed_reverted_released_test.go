@@ -20,7 +20,7 @@ func TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut(t *testing.T) {
 			if flags != nil { // only now, since a start forgets what was trimmed
 				end := m.status(last).RaftIndex
 				m.fill(last, "later/", 50, 1)
-				m.awaitMetric(last, "swapline_log_first_index", float64(end+1))
+				m.awaitMetric(last, firstInLog, float64(end+1))
 			}
 			m.must(m.leaveOrDepose(last, reverted))
 			m.expect("saved", "alone", last)

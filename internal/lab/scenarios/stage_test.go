@@ -31,7 +31,9 @@ const (
 	// keptEntries is the log's length under shortLog.
 	keptEntries = 50
 
-	installs = "swapline_snapshot_installs_total"
+	installs       = "swapline_snapshot_installs_total"
+	appliedEntries = "etcd_server_proposals_applied_total"
+	firstInLog     = "swapline_log_first_index"
 )
 
 var shortLog = []string{fmt.Sprint("--snapshot-count=", keptEntries), fmt.Sprint("--snapshot-catchup-entries=", keptEntries)}
@@ -266,15 +268,29 @@ func (s *stage) fill(n *node, prefix string, count, size int) {
 	s.must(writers.Wait())
 }
 
-// lag cuts nodes off, and writes until no other node has the entries that they need.
+// lag cuts nodes off, and writes until no other voter has the entries that they need.
 func (s *stage) lag(nodes ...*node) {
 	s.t.Helper()
+	s.lagBy(func(entries int) { s.fill(s.Others(nodes...)[0], "lag/", entries, 10) }, nodes...)
+}
+
+// lagBy is lag with another way to write.
+func (s *stage) lagBy(write func(entries int), nodes ...*node) {
+	s.t.Helper()
 	s.Partition(cluster.Reset, nodes...)
-	writer := s.Others(nodes...)[0]
-	// A log is trimmed only after a flush, which takes a moment.
-	for range 4 {
-		s.fill(writer, "lag/", 2*keptEntries, 10)
-		time.Sleep(200 * time.Millisecond)
+	peers := slices.DeleteFunc(s.Voters(), func(n *node) bool { return !n.Running() || slices.Contains(nodes, n) })
+	var missed float64
+	for round := range 4 {
+		if write(2 * keptEntries); round == 0 {
+			for _, n := range peers {
+				missed = max(missed, s.metric(n, appliedEntries))
+			}
+		}
+		time.Sleep(200 * time.Millisecond) // so the nodes also come to miss their leader
+	}
+	// A log is trimmed only after a flush, and not while it is held for a swap that has just ended.
+	for _, n := range peers {
+		s.must(n.WaitMetric(s.within(2*patience), firstInLog, missed+1))
 	}
 }
 

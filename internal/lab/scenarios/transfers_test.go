@@ -16,6 +16,7 @@ import (
 func (s *stage) installedOnce(nodes ...*node) {
 	s.t.Helper()
 	for _, n := range nodes {
+		s.awaitMetric(n, installs, 1) // it is counted just after it shows
 		if got := s.metric(n, installs); got != 1 {
 			s.t.Errorf("%s installed %v snapshots, want 1", n.Name, got)
 		}
