@@ -9,6 +9,8 @@ type Name string
 // The troubles besides those of disk steps.
 const (
 	HungApplier    Name = "applier"
+	HungRevision   Name = "revision"  // the applier, just before it shows a new revision
+	HeldJob        Name = "job"       // a leader proposes only its first round of a job's steps
 	HungDisk       Name = "disk"      // at every sync of a file
 	FailingReads   Name = "reads"     // of any file
 	ClockAhead     Name = "clock"     // the wall clock, by two hours

@@ -4,10 +4,12 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
@@ -24,6 +26,27 @@ func TestLongCommandThatAnUpgradedFollowerHasShownIsInAnOldLeadersReads(t *testi
 	m.lead(old)
 	m.converged(m.Nodes()...)
 	m.readAfterAFollowerHasShown(old, upgraded)
+}
+
+// readAfterAFollowerHasShown runs the leader for a third of the time, so that its followers finish a long command far ahead of it.
+func (s *stage) readAfterAFollowerHasShown(leader *node, followers []*node) {
+	kv := pb.NewKVClient(leader.Conn())
+	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
+	s.eventually("a follower shows it", func() error {
+		for range 3 {
+			leader.Pause()
+			time.Sleep(40 * time.Millisecond)
+			leader.Resume()
+			time.Sleep(20 * time.Millisecond)
+		}
+		leader.Pause()
+		if value, err := s.tryGet(followers[0], "compared", true); value == "" {
+			return errors.Join(err, errors.New("not yet"))
+		}
+		return nil
+	})
+	leader.Resume()
+	s.expect("compared", "yes", leader, followers[1])
 }
 
 // The third release gives such a token to a login that comes during a long write.

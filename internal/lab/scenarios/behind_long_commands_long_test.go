@@ -5,7 +5,6 @@ package scenarios
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -177,7 +176,7 @@ type leaseAnswer struct{ id, ttl int64 }
 // renewBehindAHugeExpiry renews the expired lease and another by turns, on a stream with these headers.
 func renewBehindAHugeExpiry(t *testing.T, keys int64, headers ...string) (answers []leaseAnswer) {
 	t.Helper()
-	s, _, follower := startHugeExpiry(t, keys)
+	s, follower, _ := startHugeExpiry(t, keys)
 	stream, err := pb.NewLeaseClient(follower.Conn()).LeaseKeepAlive(metadata.AppendToOutgoingContext(s.within(3*patience), headers...))
 	s.must(err)
 	asked := []int64{crowdLease, bystanderLease, crowdLease, bystanderLease}
@@ -194,21 +193,11 @@ func renewBehindAHugeExpiry(t *testing.T, keys int64, headers ...string) (answer
 }
 
 func TestKeepAliveForAnEndedLeaseIsNotBelowWhatItsReplicaHasShown(t *testing.T) {
-	s, leader, followers := startCrowded(t, 50_000)
-	before := s.put(leader, "mark", "")
-	txn := &pb.TxnRequest{Success: append(compareCrowd().Success, slices.Repeat([]*pb.RequestOp{oldestOfCrowd}, 127)...)}
-	s.must(s.during(leader, txn, func() error {
-		s.awaitMetric(followers[0], currentRevision, float64(before+1))
-		s.expect("compared", "yes", followers[0])
-		stream, err := pb.NewLeaseClient(followers[0].Conn()).LeaseKeepAlive(s.within(patience))
-		s.must(err)
-		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: crowdLease}))
-		reply, err := stream.Recv()
-		if err == nil && (reply.TTL != 0 || reply.Header.Revision <= before) {
-			err = fmt.Errorf("got %v after a read at revision %d", reply, before+1)
-		}
-		return err
-	}))
+	s, leader, followers := startTroubledCrowd(t, 5_000)
+	shown := s.showAheadOfTheLeader(leader, followers[0])
+	if reply := s.firstRenewal(followers[0], crowdLease); reply.TTL != 0 || reply.Header.Revision < shown {
+		t.Errorf("got %v after a read at revision %d", reply, shown)
+	}
 }
 
 // Promises: lease-8.

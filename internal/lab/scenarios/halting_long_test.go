@@ -33,8 +33,10 @@ func (s *stage) haltFor(d time.Duration, nodes ...*node) {
 }
 
 // beginScanThatOnlyItsPinServes returns once the state of a scan of the crowd has been compacted everywhere.
-func (s *stage) beginScanThatOnlyItsPinServes(leader, leaf *node) (finish func()) {
+// It lets the leaf catch up once the scan has begun.
+func (s *stage) beginScanThatOnlyItsPinServes(leader, leaf *node, release func()) (finish func()) {
 	rest := s.beginScan(leaf, prefix("crowd/"))
+	release()
 	want := s.list(leader, prefix("crowd/"))
 	s.put(leader, string(crowdKey(99_999)), "newer")
 	compacted := s.compact(leader)
@@ -43,20 +45,23 @@ func (s *stage) beginScanThatOnlyItsPinServes(leader, leaf *node) (finish func()
 }
 
 func TestRelayedScanOutlastsAHaltOfThePeerWithItsPin(t *testing.T) {
-	s, leader, _, leaf, long := startTwoHopsDown(t)
+	s, leader, middle, leaf, long := startTwoHopsDown(t)
+	release := s.holdRevision(leaf)
 	_, err := pb.NewKVClient(leader.Conn()).Txn(s.within(3*patience), long)
 	s.must(err)
-	finish := s.beginScanThatOnlyItsPinServes(leader, leaf)
-	s.haltFor(halt, s.Voters()...)
+	finish := s.beginScanThatOnlyItsPinServes(leader, leaf, release)
+	s.haltFor(halt, append(s.Voters(), middle)...)
 	finish()
 }
 
 func TestScanOutlastsAHaltOfARelayThatHasItsPin(t *testing.T) {
 	s, leader, middle, leaf, long := startTwoHopsDown(t)
+	release := s.holdRevision(leaf)
 	reply, err := pb.NewKVClient(leader.Conn()).Txn(s.within(3*patience), long)
 	s.must(err)
 	s.must(middle.WaitMetric(s.within(3*patience), currentRevision, float64(reply.Header.Revision)))
-	finish := s.beginScanThatOnlyItsPinServes(leader, leaf) // the leaf gets the command only now
+	finish := s.beginScanThatOnlyItsPinServes(leader, leaf, release)
+	s.holdRevision(middle)
 	_, err = pb.NewKVClient(leader.Conn()).Txn(s.within(3*patience), long)
 	s.must(err)
 	s.haltFor(halt/2, middle) // so that the leaf's next round is answered

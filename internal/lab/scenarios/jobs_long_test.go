@@ -26,6 +26,12 @@ var jobWait = flag.Duration("job-wait", time.Second, "the longest that a call ma
 func startCrowdedLease(t *testing.T, keys int64, ending string) (s *stage, revision int64) {
 	t.Helper()
 	s = startAlone(t, 3)
+	return s, s.crowdOneLease(keys, ending)
+}
+
+// crowdOneLease is startCrowdedLease for voters that are running.
+func (s *stage) crowdOneLease(keys int64, ending string) (revision int64) {
+	s.t.Helper()
 	leader, _ := s.roles()
 	reader, err := s.AddReadReplica()
 	s.must(err)
@@ -38,12 +44,12 @@ func startCrowdedLease(t *testing.T, keys int64, ending string) (s *stage, revis
 	}
 	var abandoned atomic.Bool
 	var renewing errgroup.Group
-	renewing.Go(func() error { return renewUntil(t.Context(), leader, crowdLease, &abandoned) })
+	renewing.Go(func() error { return renewUntil(s.t.Context(), leader, crowdLease, &abandoned) })
 	s.fillCrowd(leader, keys, crowdLease)
 	revision = s.put(leader, "mark", "")
 	abandoned.Store(true)
 	s.must(renewing.Wait())
-	return s, revision
+	return revision
 }
 
 // endings are the ways for a crowd to go. Each call may return before it has gone.

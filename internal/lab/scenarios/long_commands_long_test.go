@@ -30,9 +30,11 @@ func crowdKey(i int64) []byte { return fmt.Appendf(nil, "crowd/%08d", i) }
 
 var deleteCrowd = &pb.DeleteRangeRequest{Key: []byte("crowd/"), RangeEnd: []byte("crowd0")}
 
+var smallVoters = cluster.Options{Size: 3, Env: []string{fmt.Sprint("GOMEMLIMIT=", smallMemory/2)}}
+
 func startSmallVoters(t *testing.T) (s *stage, leader *node, followers []*node) {
 	t.Helper()
-	s = newStage(t, cluster.Options{Size: 3, Env: []string{fmt.Sprint("GOMEMLIMIT=", smallMemory/2)}})
+	s = newStage(t, smallVoters)
 	s.must(s.StartAll())
 	s.whole(s.Nodes()...)
 	leader, followers = s.roles()
@@ -44,6 +46,16 @@ func startCrowded(t *testing.T, keys int64) (s *stage, leader *node, followers [
 	t.Helper()
 	s, leader, followers = startSmallVoters(t)
 	s.fillCrowd(leader, keys, 0)
+	return s, leader, followers
+}
+
+// startTroubledCrowd is startCrowded for servers that have the hooks.
+func startTroubledCrowd(t *testing.T, keys int64) (s troubled, leader *node, followers []*node) {
+	t.Helper()
+	s = startTroubledAlone(t, smallVoters)
+	leader, _ = s.roles()
+	s.fillCrowd(leader, keys, 0)
+	leader, followers = s.roles()
 	return s, leader, followers
 }
 
@@ -220,29 +232,23 @@ func (s *stage) begin(call func(context.Context), nodes ...*node) {
 
 // Promises: size-4.
 func TestLongCommandThatAFollowerHasShownIsInEveryLaterRead(t *testing.T) {
-	s, leader, followers := startCrowded(t, 50_000)
-	s.readAfterAFollowerHasShown(leader, followers)
+	s, leader, followers := startTroubledCrowd(t, 5_000)
+	s.showAheadOfTheLeader(leader, followers[0])
+	s.expect("compared", "yes", leader, followers[1])
 }
 
-// readAfterAFollowerHasShown runs the leader for a third of the time, so that its followers finish a long command far ahead of it.
-func (s *stage) readAfterAFollowerHasShown(leader *node, followers []*node) {
-	kv := pb.NewKVClient(leader.Conn())
-	s.begin(func(ctx context.Context) { _, _ = kv.Txn(ctx, compareCrowd()) }, followers...)
-	s.eventually("a follower shows it", func() error {
-		for range 3 {
-			leader.Pause()
-			time.Sleep(40 * time.Millisecond)
-			leader.Resume()
-			time.Sleep(20 * time.Millisecond)
-		}
-		leader.Pause()
-		if value, err := s.tryGet(followers[0], "compared", true); value == "" {
-			return errors.Join(err, errors.New("not yet"))
-		}
-		return nil
-	})
-	leader.Resume()
-	s.expect("compared", "yes", leader, followers[1])
+// showAheadOfTheLeader has a follower show a long write that the leader never finishes, and returns its revision.
+func (s troubled) showAheadOfTheLeader(leader, follower *node) (shown int64) {
+	s.t.Helper()
+	shown = s.put(leader, "mark", "") + 1
+	s.holdRevision(leader)
+	s.begin(func(ctx context.Context) { _, _ = pb.NewKVClient(leader.Conn()).Txn(ctx, compareCrowd()) }, leader)
+	s.awaitMetric(follower, currentRevision, float64(shown))
+	s.expect("compared", "yes", follower)
+	if s.metric(leader, currentRevision) >= float64(shown) {
+		s.t.Fatal("the leader has finished too, so the test shows nothing")
+	}
+	return shown
 }
 
 // Promises: size-4.

@@ -73,20 +73,20 @@ func besideBystander(t *testing.T, prepare func(*stage, *node) (work func(contex
 		both.Go(func() error { defer finished.Store(true); return work(ctx) })
 		both.Go(func() error {
 			for ; !finished.Load(); time.Sleep(20 * time.Millisecond) {
+				began := time.Now()
 				_, put := kv.Put(ctx, &pb.PutRequest{Key: []byte("bystander/"), Value: value})
 				_, list := kv.Range(ctx, prefix("bystander/"))
-				began := time.Now()
 				_, get := kv.Range(ctx, &pb.RangeRequest{Key: []byte("absent")})
 				slowest = max(slowest, time.Since(began))
-				if err := errors.Join(put, list, get); err != nil {
-					return fmt.Errorf("the bystander: %w", err)
+				if errors.Join(put, list, get) != nil {
+					return fmt.Errorf("the bystander's put, list and read gave %v", []error{put, list, get})
 				}
 			}
 			return nil
 		})
 		return both.Wait()
 	}, n)
-	t.Logf("the bystander's slowest read took %v", slowest)
+	t.Logf("the bystander's slowest three calls took %v", slowest)
 	s.eventually("all memory is given back", func() error {
 		if held := s.metric(n, "grpc_server_queued_bytes"); held > 1<<20 {
 			return fmt.Errorf("%v bytes are held", held)

@@ -11,8 +11,7 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -37,17 +36,14 @@ func (s *stage) pictureWithinATerm(n *node) *torture.Disk {
 
 // The reader's file is still of the voter's history when it asks for a feed. What it has yet to apply is not.
 func TestReadReplicaThatIsStillApplyingALostWriteDoesNotAnswerFromIt(t *testing.T) {
-	s := start(t, 1)
+	s := startTroubled(t, cluster.Options{Size: 1})
 	voter, reader := s.Node(0), s.startReader()
-	s.fillCrowd(voter, 50_000, 0)
-	lost := s.longWrite(voter, time.Second)
-	lost.Success = append(lost.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("lost"), Value: []byte("yes")}}})
-	s.awaitMetric(reader, currentRevision, float64(s.put(voter, "before", "")))
+	s.put(voter, "before", "")
+	release := s.holdRevision(reader)
 	disk := s.pictureWithinATerm(voter)
 
-	_, err := pb.NewKVClient(voter.Conn()).Txn(s.within(patience), lost)
-	s.must(err)
-	time.Sleep(100 * time.Millisecond) // if the reader has not begun by then, or has ended, the test only shows less
+	s.put(voter, "lost", "yes")
+	s.awaitMetric(reader, "swapline_stalled", 1) // so it has begun to apply that
 	reader.Pause()
 	voter.Kill()
 	s.must(disk.RollBack())
@@ -55,6 +51,8 @@ func TestReadReplicaThatIsStillApplyingALostWriteDoesNotAnswerFromIt(t *testing.
 	s.fill(voter, "new/", 10, 1)
 	last := s.put(voter, "after", "")
 	reader.Resume()
+	time.Sleep(longEnough) // if it has not met the voter again by then, the test only shows less
+	release()
 
 	s.awaitMetric(reader, currentRevision, float64(last))
 	s.expect("lost", "", reader)

@@ -4,7 +4,6 @@ package scenarios
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -14,43 +13,34 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// startHugeExpiry returns once the expiry of a lease with that many keys is committed. The bystander's lease lives on.
-func startHugeExpiry(t *testing.T, keys int64) (s *stage, leader, follower *node) {
+// startHugeExpiry returns once a follower has begun the expiry of a lease with that many keys, which cannot
+// end until it is released. The bystander's lease lives on.
+func startHugeExpiry(t *testing.T, keys int64) (s troubled, follower *node, release func()) {
 	t.Helper()
-	s, leader, followers := startSmallVoters(t)
+	s = startTroubledAlone(t, smallVoters)
+	leader, followers := s.roles()
 	s.grant(leader, bystanderLease, 600)
 	s.grant(leader, crowdLease, 5)
 	var abandoned atomic.Bool
 	var renewing errgroup.Group
 	renewing.Go(func() error { return renewUntil(t.Context(), leader, crowdLease, &abandoned) })
 	s.fillCrowd(leader, keys, crowdLease)
+	release = s.holdJobs()
 	abandoned.Store(true)
 	s.must(renewing.Wait())
-	before := s.metric(leader, currentRevision)
-	s.eventually("the lease runs out", func() error {
-		reply, err := pb.NewLeaseClient(leader.Conn()).LeaseTimeToLive(s.within(requestTimeout), &pb.LeaseTimeToLiveRequest{ID: crowdLease})
-		if err == nil && reply.TTL > 0 {
-			err = fmt.Errorf("it has %d s left", reply.TTL)
-		}
-		return err
-	})
-	s.eventually("its expiry begins", func() error {
-		if s.metric(leader, currentRevision) > before {
-			return nil // an expiry shows from its first entry on
-		}
-		return errors.New("not yet")
-	})
-	return s, leader, followers[0]
+	s.awaitLongCommand(followers[0])
+	return s, followers[0], release
 }
 
-// renewByTurns renews the crowd's lease and then the bystander's, again and again on a stream that keeps its order, until
-// the crowd's is gone. It returns an error if one pair of answers took over half of that time.
-func (s *stage) renewByTurns(at *node) error {
+// renewByTurns renews the crowd's lease and then the bystander's, again and again on a stream that keeps its order:
+// first while the job that ends the crowd's is held, and then until that is over. No pair of answers may wait for it.
+func (s *stage) renewByTurns(at *node, release func()) {
 	s.t.Helper()
 	stream, err := pb.NewLeaseClient(at.Conn()).LeaseKeepAlive(s.within(3 * patience))
 	s.must(err)
-	began, longest := time.Now(), time.Duration(0)
-	for gone := false; !gone; time.Sleep(50 * time.Millisecond) {
+	var longest time.Duration
+	renewBoth := func() (crowdsTTL int64) {
+		time.Sleep(50 * time.Millisecond)
 		sent := time.Now()
 		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: crowdLease}))
 		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: bystanderLease}))
@@ -61,21 +51,37 @@ func (s *stage) renewByTurns(at *node) error {
 		if crowd.ID != crowdLease || bystander.ID != bystanderLease || bystander.TTL != 600 {
 			s.t.Fatalf("the answers are %v and %v", crowd, bystander)
 		}
-		longest, gone = max(longest, time.Since(sent)), crowd.TTL == 0
+		longest = max(longest, time.Since(sent))
+		return crowd.TTL
 	}
-	all := time.Since(began)
-	if s.t.Logf("the longest wait was %v of %v", longest, all); longest > all/2 {
-		return fmt.Errorf("another lease's answer waited for %v of the %v that the lease took to end", longest, all)
+	for range 10 {
+		renewBoth()
 	}
-	return nil
+	if s.metric(at, jobRunning) == 0 {
+		s.t.Fatal("the job is over, so the test shows nothing")
+	}
+	for release(); s.metric(at, jobRunning) != 0; {
+		renewBoth()
+	}
+	if ttl := renewBoth(); ttl != 0 {
+		s.t.Errorf("a lease that has ended was renewed for %d s", ttl)
+	}
+	if s.t.Logf("the longest wait was %v", longest); longest > *jobWait {
+		s.t.Errorf("another lease's answer waited for %v", longest)
+	}
 }
 
-// beginHugeRevocation returns once the revocation of a lease with that many keys is committed.
-func (s *stage) beginHugeRevocation(leader *node, keys int64) {
+// fillHugeLease grants a lease with that many keys, and the bystander's.
+func (s *stage) fillHugeLease(leader *node, keys int64) {
 	s.t.Helper()
 	s.grant(leader, crowdLease, 600)
 	s.grant(leader, bystanderLease, 600)
 	s.fillCrowd(leader, keys, crowdLease)
+}
+
+// beginRevocation returns once the revocation of the crowd's lease is committed.
+func (s *stage) beginRevocation(leader *node) {
+	s.t.Helper()
 	s.begin(func(ctx context.Context) {
 		_, _ = pb.NewLeaseClient(leader.Conn()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: crowdLease})
 	}, leader)
@@ -85,32 +91,27 @@ func (s *stage) beginHugeRevocation(leader *node, keys int64) {
 //
 // Promises: lease-7.
 func TestRevokingAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder(t *testing.T) {
-	s, leader, followers := startSmallVoters(t)
-	s.beginHugeRevocation(leader, *crowdSize)
-	s.must(s.renewByTurns(followers[0]))
+	s := startTroubledAlone(t, smallVoters)
+	leader, followers := s.roles()
+	s.fillHugeLease(leader, *crowdSize)
+	release := s.holdJobs()
+	s.beginRevocation(leader)
+	s.awaitLongCommand(followers[0])
+	s.renewByTurns(followers[0], release)
 }
 
 // Promises: lease-8.
 func TestExpiryOfAHugeLeaseHoldsUpNoOtherOnAStreamThatKeepsItsOrder(t *testing.T) {
-	s, _, follower := startHugeExpiry(t, 100_000)
-	s.must(s.renewByTurns(follower))
+	s, follower, release := startHugeExpiry(t, 100_000)
+	s.renewByTurns(follower, release)
 }
 
-// The leader runs for a third of the time, so it is still applying the revocation when a follower has shown it.
 func TestHugeLeaseIsNotRenewedOnceAFollowerHasShownItsRevocation(t *testing.T) {
-	s, leader, followers := startSmallVoters(t)
-	s.beginHugeRevocation(leader, 100_000)
-	var answered atomic.Bool
-	var pausing errgroup.Group
-	pausing.Go(func() error {
-		for ; !answered.Load(); time.Sleep(20 * time.Millisecond) {
-			leader.Pause()
-			time.Sleep(40 * time.Millisecond)
-			leader.Resume()
-		}
-		return nil
-	})
-	defer func() { answered.Store(true); s.must(pausing.Wait()) }()
+	s := startTroubledAlone(t, smallVoters)
+	leader, followers := s.roles()
+	s.fillHugeLease(leader, 100_000)
+	s.holdRevision(leader)
+	s.beginRevocation(leader)
 	s.eventually("a follower shows it", func() error {
 		reply, err := pb.NewKVClient(followers[0].Conn()).Range(s.within(requestTimeout), &pb.RangeRequest{Key: crowdKey(0), Serializable: true})
 		if err == nil && reply.Count > 0 {

@@ -16,9 +16,9 @@ import (
 
 // stopLeaderInJob returns the first error of the job's write, and of one that waits for it at each follower, and that of one at the leader.
 // The job takes a round trip between the voters for about every 1,500 keys.
-func stopLeaderInJob(t *testing.T, keys int64, delay time.Duration) (others, own error) {
+func (s *stage) stopLeaderInJob(delay time.Duration, afterTheStop func()) (others, own error) {
+	t := s.t
 	t.Helper()
-	s, _ := startCrowdedLease(t, keys, "deletion")
 	leader, followers := s.roles()
 	s.SetLinks(s.Voters(), s.Voters(), cluster.Link{Delay: delay})
 	var writes errgroup.Group
@@ -38,19 +38,23 @@ func stopLeaderInJob(t *testing.T, keys int64, delay time.Duration) (others, own
 	began := time.Now()
 	s.must(leader.Terminate(s.within(30 * time.Second)))
 	t.Log("the stop took", time.Since(began))
-	s.Heal()
+	afterTheStop()
 	others = writes.Wait()
 	return others, own
 }
 
 func TestStoppingTheLeaderDuringAJobFailsNoWrite(t *testing.T) {
-	if err := errors.Join(stopLeaderInJob(t, 75_000, 90*time.Millisecond)); err != nil {
+	s, _ := startCrowdedLease(t, 75_000, "deletion")
+	if err := errors.Join(s.stopLeaderInJob(90*time.Millisecond, func() {})); err != nil {
 		t.Error(err)
 	}
 }
 
+// The job is held until the leader has exited, and then takes longer than a write is given.
 func TestStoppingTheLeaderEarlyInAVeryLongJobFailsNoWrite(t *testing.T) {
-	others, own := stopLeaderInJob(t, 400_000, 300*time.Millisecond)
+	s := startTroubledAlone(t, cluster.Options{Size: 3})
+	s.crowdOneLease(30_000, "deletion")
+	others, own := s.stopLeaderInJob(300*time.Millisecond, s.holdJobs())
 	if others != nil {
 		t.Error(others)
 	}

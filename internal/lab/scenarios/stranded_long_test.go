@@ -3,7 +3,6 @@
 package scenarios
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,7 +71,7 @@ func TestReadReplicaInsideALongCommandLeavesAnUpstreamThatIsCutOff(t *testing.T)
 }
 
 func leavesUpstreamInsideALongCommand(t *testing.T, fail func(s *stage, upstream *node)) error {
-	s, _, _ := startCrowded(t, 250_000)
+	s, _, _ := startTroubledCrowd(t, 5_000)
 	reader := s.startReader()
 	leader, followers := s.roles()
 	var upstream int
@@ -82,6 +81,7 @@ func leavesUpstreamInsideALongCommand(t *testing.T, fail func(s *stage, upstream
 		}
 		return nil
 	})
+	release := s.holdRevision(reader)
 	reply, err := pb.NewKVClient(leader.Conn()).Txn(s.within(2*patience), compareCrowd())
 	s.must(err)
 	s.awaitMetric(followers[upstream], currentRevision, float64(reply.Header.Revision))
@@ -89,19 +89,18 @@ func leavesUpstreamInsideALongCommand(t *testing.T, fail func(s *stage, upstream
 		s.put(leader, "k", "")
 		time.Sleep(5 * time.Millisecond)
 	}
-	fail(s, followers[upstream])
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	go func() {
-		defer cancel()
-		_ = reader.WaitMetric(ctx, currentRevision, float64(reply.Header.Revision))
-	}()
+	fail(s.stage, followers[upstream])
 	began := time.Now()
-	var fault error
-	silence := s.longestSilence(reader, func() bool { return ctx.Err() != nil })
-	if t.Logf("the command went on for %v, and reads stopped for %v", time.Since(began), silence); silence > 2*longestReadGap {
-		fault = fmt.Errorf("the read replica answered no read for %v, while the leader and another follower were up", silence)
+	silence := s.longestSilence(reader, func() bool { return time.Since(began) > 2*longEnough })
+	if s.metric(reader, currentRevision) >= float64(reply.Header.Revision) {
+		t.Fatal("the read replica has finished the command, so the test shows nothing")
 	}
-	return fault
+	release()
+	s.awaitMetric(reader, currentRevision, float64(s.put(leader, "k", "")))
+	if t.Logf("reads stopped for %v", silence); silence > 2*longestReadGap {
+		return fmt.Errorf("the read replica answered no read for %v, while the leader and another follower were up", silence)
+	}
+	return nil
 }
 
 // firstRenewal sends keep-alives until one is answered.

@@ -39,7 +39,14 @@ func newTroubled(t *testing.T, options cluster.Options) troubled {
 }
 
 func startTroubled(t *testing.T, options cluster.Options) troubled {
+	t.Helper()
 	t.Parallel()
+	return startTroubledAlone(t, options)
+}
+
+// startTroubledAlone is startAlone for servers that have the hooks.
+func startTroubledAlone(t *testing.T, options cluster.Options) troubled {
+	t.Helper()
 	s := newTroubled(t, options)
 	s.must(s.StartAll())
 	s.whole(s.Nodes()...)
@@ -63,6 +70,36 @@ func (s troubled) trouble(n *node, name trouble.Name) (end func()) {
 	path := filepath.Join(s.dir, fmt.Sprint(n.Index), string(name))
 	s.must(os.MkdirAll(path, 0o700))
 	return func() { s.must(os.Remove(path)) }
+}
+
+// troubleAll is trouble for several nodes.
+func (s troubled) troubleAll(name trouble.Name, nodes ...*node) (end func()) {
+	s.t.Helper()
+	var ends []func()
+	for _, n := range nodes {
+		ends = append(ends, s.trouble(n, name))
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+// holdJobs keeps any job from getting past its first steps, whoever leads.
+func (s troubled) holdJobs() (release func()) {
+	s.t.Helper()
+	return s.troubleAll(trouble.HeldJob, s.Voters()...)
+}
+
+// holdRevision keeps the nodes inside the next write of keys, however short that is.
+func (s troubled) holdRevision(nodes ...*node) (release func()) {
+	s.t.Helper()
+	leader, _ := s.roles()
+	for _, n := range nodes {
+		s.awaitMetric(n, currentRevision, s.metric(leader, currentRevision))
+	}
+	return s.troubleAll(trouble.HungRevision, nodes...)
 }
 
 // keepWriting gives the appliers work until the test ends.
@@ -193,9 +230,7 @@ func TestPassingReadErrorOnEveryVoterCastsNoDoubt(t *testing.T) {
 // Promises: size-3.
 func TestAcceptReplaysSmallCommandsThatWriteMuchInBoundedMemory(t *testing.T) {
 	const keys, size, transactions, limitKiB = 64, 128 << 10, 128, 512 << 10
-	s := newTroubled(t, cluster.Options{Size: 3, Flags: []string{"--quota-backend-bytes=268435456"}})
-	s.must(s.StartAll())
-	s.whole(s.Nodes()...)
+	s := startTroubledAlone(t, cluster.Options{Size: 3, Flags: []string{"--quota-backend-bytes=268435456"}})
 	leader, followers := s.roles()
 	n, ctx := followers[0], s.within(3*patience)
 	s.fill(leader, "large/", keys, size)

@@ -55,9 +55,9 @@ func TestAForwardedListCrossesASlowLink(t *testing.T) {
 }
 
 // startTwoHopsDown returns a long write, and a read replica that reaches the voters only through another.
-func startTwoHopsDown(t *testing.T) (s *stage, leader, middle, leaf *node, long *pb.TxnRequest) {
+func startTwoHopsDown(t *testing.T) (s troubled, leader, middle, leaf *node, long *pb.TxnRequest) {
 	t.Helper()
-	s, leader, _ = startCrowded(t, 100_000)
+	s, leader, _ = startTroubledCrowd(t, 100_000)
 	long = s.longWrite(leader, 3*longestReadGap)
 	long.Success = append(long.Success, compareCrowd().Success...) // so that it makes a revision
 	middle = s.startReader()
@@ -91,7 +91,8 @@ func TestReadReplicaTwoHopsDownAnswersDuringALongCommand(t *testing.T) {
 }
 
 func TestReadsPassedUpDuringALongCommandAreCurrentAndOutlastIt(t *testing.T) {
-	s, leader, middle, leaf, long := startTwoHopsDown(t)
+	s, leader, _, leaf, long := startTwoHopsDown(t)
+	release := s.holdRevision(leaf)
 	reply, err := pb.NewKVClient(leader.Conn()).Txn(s.within(3*patience), long)
 	s.must(err)
 	sorted := prefix("compared")
@@ -102,9 +103,10 @@ func TestReadsPassedUpDuringALongCommandAreCurrentAndOutlastIt(t *testing.T) {
 		}
 	}
 	finish := s.beginScan(leaf, prefix("crowd/"))
-	if s.metric(middle, currentRevision) >= float64(reply.Header.Revision) {
-		t.Log("the upstream had applied the command already")
+	if s.metric(leaf, currentRevision) >= float64(reply.Header.Revision) {
+		t.Fatal("the read replica has finished the command, so the test shows nothing")
 	}
+	release()
 	want := s.list(leader, prefix("crowd/"))
 	s.put(leader, string(crowdKey(99_999)), "newer")
 	compacted := s.compact(leader)

@@ -341,6 +341,9 @@ func (a *Applier) publish(ctx context.Context, b *backend.Batch, t *task, out *o
 	if entries[0].Command.Compacts() {
 		a.recorder.Compacting(b.Mark().Floor)
 	}
+	if trouble.Has(trouble.HungRevision) && b.Mark().Revision > a.mark().Revision {
+		trouble.Hang(trouble.HungRevision)
+	}
 	if err := b.Commit(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/trouble"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -94,6 +95,9 @@ func (p *Path) runJob(ctx context.Context, id uint64) {
 		if time.Since(first) > shortJob && p.Job() == id {
 			// Without a rest, a replica that is a little slower than the leader falls ever further behind.
 			wait.Sleep(ctx, min(took/2, stepTime))
+		}
+		for trouble.Has(trouble.HeldJob) && ctx.Err() == nil && p.Job() == id {
+			wait.Sleep(ctx, stepPause)
 		}
 	}
 }
