@@ -52,8 +52,8 @@ func (c Forwarder) Run(ctx context.Context, e Request) error {
 		default:
 			err = rpctypes.ErrGRPCNotLeader
 		}
-		if way.Leader != 0 && valid.Err() != nil {
-			began = time.Now() // that leader may have kept it waiting, and the search starts only now
+		if next, _ := c.Routes.Get(); valid.Err() != nil && (way.Leader != 0 || next.Leader != 0) {
+			began = time.Now() // a leader may have kept it waiting, and the search starts only now
 		}
 		return err
 	}

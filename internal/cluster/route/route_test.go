@@ -190,3 +190,21 @@ func TestQueryThatIsDueTakesOneRelayInTimeAndLeavesTheRouteAlone(t *testing.T) {
 		}
 	})
 }
+
+// A read replica's upstream can take a write while it knows of no leader, and keep it behind a job.
+func TestALeaderThatAppearsDuringALongTryIsTriedToo(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.Routes.Set(Route{Upstream: first})
+		err := r.Run(r.Life, Request{Timeout: time.Second, There: func(_ context.Context, to peer.Address) error {
+			if to == leader {
+				return nil
+			}
+			time.Sleep(2 * time.Second)
+			r.Routes.Set(Route{Leader: 1, Upstream: leader})
+			return rpctypes.ErrGRPCNotLeader
+		}})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
