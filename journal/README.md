@@ -169,6 +169,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [checker](checker.md) | Checking a whole history without a search |
 | [simulator](simulator.md) | A whole cluster on a virtual clock: what it found, and which planted bugs it catches |
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root |
+| [splitting-by-owner](splitting-by-owner.md) | Making `replica` only wire, gathering time limits, and what was left large |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness |
 | [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness |
 | [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands |
