@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,10 +11,7 @@ import (
 )
 
 // So many read rounds outlast an election. They are counted and not timed, so that a pause of this process uses up only one.
-const (
-	insistTries = 10
-	insistPause = 20 * time.Millisecond
-)
+const insistTries = 10
 
 // insist repeats a read for a call that etcd's clients do not send again, such as a login. A round gives up
 // within the 500 ms of a read of one key, so a short pause of the leader would otherwise fail the call.

@@ -43,26 +43,26 @@ const (
 	answerLingers = 25
 )
 
-// A standing says what a stream's keep-alives take to the log, which has the last word on them.
-type standing = int32
+// A credentialState says what a stream's keep-alives take to the log, which has the last word on them.
+type credentialState = int32
 
 const (
-	unseen    standing = iota
-	doubted            // nothing yet: this replica's file refuses the client, and a stranger must not fill the log
-	anonymous          // no credential, since the file has authentication off
-	vouched            // the client's credential
+	unseen    credentialState = iota
+	doubted                   // nothing yet: this replica's file refuses the client, and a stranger must not fill the log
+	anonymous                 // no credential, since the file has authentication off
+	vouched                   // the client's credential
 )
 
 // A keepAliveStream sends each keep-alive to the log as it arrives, so that none
 // waits for another's answer. It gives the answers in order, except as mayPass allows.
 type keepAliveStream struct {
 	*server
-	stream   pb.Lease_LeaseKeepAliveServer
-	call     *rpc.Stream
-	client   uint32       // stands for its connection
-	shortest atomic.Int64 // the least TTL of the short leases that it has renewed, or zero
-	standing atomic.Int32
-	asked    pump.Queue[*keepAlive]
+	stream          pb.Lease_LeaseKeepAliveServer
+	call            *rpc.Stream
+	client          uint32       // stands for its connection
+	shortest        atomic.Int64 // the least TTL of the short leases that it has renewed, or zero
+	credentialState atomic.Int32
+	asked           pump.Queue[*keepAlive]
 
 	answered bool
 	gone     map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
@@ -161,11 +161,11 @@ func (k *keepAliveStream) awaitRoom() (room int, charged bool) {
 
 // begin sends a burst of keep-alives to the log, or else leaves them unsettled.
 func (k *keepAliveStream) begin(burst []*keepAlive) {
-	if k.standing.Load() == unseen {
-		k.standing.Store(k.firstImpression(burst[0].id))
+	if k.credentialState.Load() == unseen {
+		k.credentialState.Store(k.checkLocally(burst[0].id))
 	}
 	var credential state.Credential
-	switch k.standing.Load() {
+	switch k.credentialState.Load() {
 	case vouched:
 		credential = k.credentialOf(k.call)
 	case doubted:
@@ -200,7 +200,7 @@ func (k *keepAliveStream) presenting(credential state.Credential, asked []*keepA
 func (k *keepAliveStream) caller() lease.Caller {
 	c, client := lease.Caller{Pace: paceOf(k.call)}, clients.Of(k.call)
 	if !client.ReopensKeepAlives {
-		c.Patience = leastPatience
+		c.Patience = leastRenewalTime
 	} else if ttl := time.Duration(k.shortest.Load()) * time.Second; ttl > 0 {
 		c.Spare, c.Unanswered = ttl*2/3-client.KeepAliveTick, k.asked.Len
 		if !followsLogin(k.call) { // or its next stream would have to queue for one
@@ -210,8 +210,8 @@ func (k *keepAliveStream) caller() lease.Caller {
 	return c
 }
 
-// firstImpression goes by this replica's file, however old that is. It needs no peer and no applier.
-func (k *keepAliveStream) firstImpression(id int64) standing {
+// checkLocally goes by this replica's file, however old that is. It needs no peer and no applier.
+func (k *keepAliveStream) checkLocally(id int64) credentialState {
 	view := k.replica.PinLocal()
 	defer view.Release()
 	enabled, err := auth.Enabled(view)
@@ -326,8 +326,8 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 	credential := k.credentialOf(k.call)
 	switch err := k.check(credential, asked[0].id); {
 	case err == nil:
-		k.standing.Store(vouched)
-	case errors.Is(err, lease.ErrCannotRenew) && k.standing.Load() != doubted: // the log has the last word
+		k.credentialState.Store(vouched)
+	case errors.Is(err, lease.ErrCannotRenew) && k.credentialState.Load() != doubted: // the log has the last word
 	default:
 		return err
 	}

@@ -44,9 +44,9 @@ const (
 const (
 	// renewalPause is the time between two tries of one keep-alive.
 	renewalPause = 100 * time.Millisecond
-	// leastPatience is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
+	// leastRenewalTime is how long a keep-alive is tried before its stream ends, though the replica seems cut off.
 	// Only etcd's Go client is told sooner. It hides the error, and pauses for half a second before it moves.
-	leastPatience = time.Second
+	leastRenewalTime = time.Second
 	// absentAfter puts the end of that pause in the middle of the time for which such a holder is sent away.
 	absentAfter = 325 * time.Millisecond
 )
@@ -74,4 +74,10 @@ const (
 const (
 	// readyPoll is how often a watch stream that waits for a starting replica looks again.
 	readyPoll = 100 * time.Millisecond
+)
+
+// For insist.go.
+const (
+	// insistPause lies between two tries.
+	insistPause = 20 * time.Millisecond
 )

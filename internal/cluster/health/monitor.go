@@ -42,7 +42,7 @@ type Monitor struct {
 // NewMonitor returns a Monitor, whose verdicts follow events while Run runs.
 func NewMonitor(o MonitorOptions) *Monitor {
 	m := &Monitor{opts: o, changed: make(chan struct{}), lookedAt: time.Now(), started: time.Now()}
-	m.verdict.Store(&Verdict{standing{Reason: Searching}, m.changed})
+	m.verdict.Store(&Verdict{condition{Reason: Searching}, m.changed})
 	return m
 }
 
@@ -77,12 +77,12 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-// look publishes a new verdict if the standing has changed. It reports whether only an event can change that again.
+// look publishes a new verdict if the condition has changed. It reports whether only an event can change that again.
 func (m *Monitor) look() (calm bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	way, _ := m.opts.Routes.Get()
-	now := standing{HasLeader: way.Leader != 0, SlowElsewhere: m.slowElsewhere()}
+	now := condition{HasLeader: way.Leader != 0, SlowElsewhere: m.slowElsewhere()}
 	if now.Reason = m.reach(way, now.SlowElsewhere); now.Reason == Relayed && m.opts.Routes.LeaderlessFor() > m.opts.ElectionTimeout {
 		m.relayedAt = time.Now()
 	}
@@ -92,7 +92,7 @@ func (m *Monitor) look() (calm bool) {
 	now.Reason = max(now.Reason, m.opts.Distrust())
 	now.leaderless = m.timeouts(m.opts.Routes.LeaderlessFor())
 	now.unled = min(now.leaderless, m.timeouts(time.Since(m.relayedAt)))
-	if before := m.verdict.Load(); now != before.standing {
+	if before := m.verdict.Load(); now != before.condition {
 		outdated := m.changed
 		m.changed = make(chan struct{})
 		m.verdict.Store(&Verdict{now, m.changed})

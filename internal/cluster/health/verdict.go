@@ -79,14 +79,14 @@ const (
 	openStreamTimeouts = 3
 )
 
-// A Verdict is a replica's standing at one moment. It never changes.
+// A Verdict is a replica's condition at one moment. It never changes.
 type Verdict struct {
-	standing
+	condition
 	// Changed is closed once a later verdict differs.
 	Changed <-chan struct{}
 }
 
-type standing struct {
+type condition struct {
 	Reason Reason
 	// HasLeader is set if the replica itself knows of a leader.
 	HasLeader bool

@@ -6,25 +6,6 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-const (
-	// A shortage is lasting after slowLaps laps in a row, each over slowLap. A pause
-	// of the process makes one slow lap, and its backlog is worked off in the next.
-	slowLap  = 200 * time.Millisecond
-	slowLaps = 2
-	// A flood would make the last of those laps take seconds. So that one counts from lostLap
-	// on, unless the poller has lately stood still for longStop, as it does in a pause.
-	lostLap  = 500 * time.Millisecond
-	longStop = 400 * time.Millisecond
-)
-
-// Bulk work rests while requests queue: see [cores.NoteQueue]. Laps over briskLap
-// in a row count as one queue for burstTime, so that a burst has the processors to
-// itself. After that each lap counts alone, and bulk work runs in the first part of it.
-const (
-	briskLap  = 20 * time.Millisecond
-	burstTime = 2 * time.Second
-)
-
 // Laps measures how long calls wait unread in their sockets. A lap is one visit to
 // every ready socket, in one or more passes, and includes the time that handlers
 // keep the poller off the processor. Only the poller may use it.

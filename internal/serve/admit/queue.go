@@ -14,10 +14,6 @@ import (
 // about a millisecond of work.
 const startedTogether = 16
 
-// In a lasting shortage one more starts for each waitPerTask that the queue has had to
-// wait, which is a third of a processor or so. It would otherwise get next to nothing.
-const waitPerTask = 125 * time.Microsecond
-
 // A Queue keeps a crowd of tasks out of Go's run queue. That has no priorities, so
 // work that takes several turns on a processor would wait for the whole crowd at
 // each. A Queue starts a few tasks, lets everything else that is ready run, and then

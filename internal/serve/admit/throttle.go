@@ -10,30 +10,12 @@ import (
 // a read costs nearly as much as answering it. So when reads queue for a
 // processor, it is writes that give way, down to a least share.
 const (
-	// SlowDelay is a long wait. A queue stands once every delay for standingTime has been longer.
-	// A collection or a burst delays some reads, but not all for that long.
-	SlowDelay    = 50 * time.Millisecond
-	standingTime = 100 * time.Millisecond
 	// A queue that is barely slow leaves room for mildWrites in progress: 1,200 a
 	// second at 50 ms each. A longer one leaves less, down to leastWrites.
 	mildWrites  = 64
 	leastWrites = 8
-	// Whatever the limit, one write passes for each callsPerWrite calls that arrive. That is about a
-	// fifth of their cost. Past sharedDelay the number grows as the square of the queue's delay: even refusing
-	// may then take all of the processors, and the queue would never stop growing. At most mostPasses are saved up.
-	callsPerWrite = 25
-	sharedDelay   = 250 * time.Millisecond
-	mostPasses    = 1024
 	// The limit grows by a quarter in each calm standingTime, and is lifted past mostWrites.
 	mostWrites = 8192
-	// For shortFor after the sockets were slow, a read is refused no sooner than refusalDelay.
-	shortFor     = 2 * time.Second
-	refusalDelay = 150 * time.Millisecond
-	// The reads that waited for a connection arrive within heldFor of its greeting.
-	heldFor = 150 * time.Millisecond
-	// Reads are strained for strainedFor after they have waited strainedDelay for a processor.
-	strainedDelay = 6 * time.Millisecond
-	strainedFor   = 100 * time.Millisecond
 )
 
 // A Place is where reads wait for a processor or the network.

@@ -62,7 +62,7 @@ func rebooted(t *testing.T, d storetest.Disk) storetest.Disk {
 // readSince has a replica on d answer a read of key 1 that arrived then.
 func readSince(t *testing.T, d storetest.Disk, arrived time.Time) *testRead {
 	r := testReader(t, d.Store)
-	r.present.found.Store(true)
+	r.highWater.found.Store(true)
 	read := &testRead{request: &pb.RangeRequest{Key: []byte{1}}}
 	r.runLocal([]KeyRead{read}, batch.Info{Opened: arrived})
 	return read

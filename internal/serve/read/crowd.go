@@ -35,7 +35,7 @@ func (c crowd) awaitTurn(ctx context.Context) (end func()) {
 
 // ScanInTurn is Scan for a client, which may be one of a crowd. Its turn ends with its first piece at the latest.
 func (r *Reader) ScanInTurn(ctx context.Context, scan Scan, send func(state.Piece) error) error {
-	if scan.Diverted != nil || !r.file.lagging() || scan.Consistency == Serializable && r.holdsPresent() {
+	if scan.Diverted != nil || !r.file.lagging() || scan.Consistency == Serializable && r.holdsHighWater() {
 		return r.Scan(ctx, scan, send)
 	}
 	end := r.listers.awaitTurn(ctx)

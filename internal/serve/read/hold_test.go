@@ -21,7 +21,7 @@ func scanPastACompaction(t *testing.T, stop time.Duration) error {
 	put(t, d, "b", largeValue(1))
 	r, claim := testReader(t, d.Store), memory.NewPool(memory.ClientBytes).NewAccount().Claim()
 	defer claim.Release()
-	r.present.found.Store(true)
+	r.highWater.found.Store(true)
 	r.upstream = farAhead{}
 	everything, pieces := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}, 0
 	return r.Scan(t.Context(), Scan{Credential: state.Server, Request: everything, Consistency: Serializable, Claim: &claim}, func(state.Piece) error {

@@ -48,7 +48,7 @@ const quickValue = 64 << 10
 // only microseconds: the file is current, and the value is in memory and not large.
 // Otherwise it reports false, and the read needs ReadKey.
 func (r *Reader) AnswerNow(read KeyRead) bool {
-	view, holds := r.pinPresent()
+	view, holds := r.pinHighWater()
 	s := sitAt(view)
 	defer s.end()
 	if !holds || r.file.lacksKeys(read) {
@@ -66,7 +66,7 @@ func (r *Reader) AnswerNow(read KeyRead) bool {
 
 // runLocal answers serializable reads, or passes them on to a round.
 func (r *Reader) runLocal(reads []KeyRead, info batch.Info) {
-	if !r.holdsPresent() {
+	if !r.holdsHighWater() {
 		r.promote(reads, info)
 		return
 	}

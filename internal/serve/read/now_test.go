@@ -37,7 +37,7 @@ func TestOnlyAQuickReadOfACurrentFileIsAnsweredAtOnce(t *testing.T) {
 		return read
 	}
 	expect("before the file is found current", "small", 0, false)
-	r.present.found.Store(true)
+	r.highWater.found.Store(true)
 	storetest.Equal(t, "the value", string(expect("a small value", "small", 0, true).reply.Kvs[0].Value), "value")
 	storetest.Equal(t, "keys", len(expect("before the key was written", "small", 2, true).reply.Kvs), 0)
 	expect("a large value", "large", 0, false)
@@ -52,7 +52,7 @@ func TestAValueOnTheDiskIsNotWaitedForAtOnce(t *testing.T) {
 	put(t, d, "small", []byte("value"))
 	storetest.Must(t, d.Backend.Flush(t.Context()))
 	r := testReader(t, d.Store)
-	r.present.found.Store(true)
+	r.highWater.found.Store(true)
 	path, err := backend.NewestFile(d.Dir.Live().State())
 	storetest.Must(t, err)
 	file, err := os.Open(path)

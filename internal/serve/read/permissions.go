@@ -59,7 +59,7 @@ func rootDenial(err error) error {
 }
 
 // MayRead authorises watching a range, in etcd's notation. It waits until somebody can decide, since clients
-// take a refusal as final. If fresh is set, the present then covers every write that has been acknowledged.
+// take a refusal as final. If fresh is set, the high-water mark then covers every write that has been acknowledged.
 func (r *Reader) MayRead(ctx context.Context, c state.Credential, key, end []byte, fresh bool) error {
 	for {
 		if decided, denial := r.judge(ctx, c, key, end, fresh); decided {
@@ -80,7 +80,7 @@ func (r *Reader) judge(ctx context.Context, c state.Credential, key, end []byte,
 	// Both branches of a transaction are authorised, and this one never runs.
 	read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}
 	q := &query{reader: r, credential: c, request: &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: read}}}, isSmall: true}
-	if r.file.lagging() && (fresh || !r.holdsPresent()) {
+	if r.file.lagging() && (fresh || !r.holdsHighWater()) {
 		r.ride(ctx, q)
 	} else {
 		_, _ = r.run(ctx, q, consistency) // q has the outcome

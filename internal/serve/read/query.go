@@ -25,7 +25,7 @@ func (r *Reader) Read(ctx context.Context, c state.Credential, req proto.Message
 }
 
 func (r *Reader) run(ctx context.Context, q *query, consistency Consistency) (proto.Message, error) {
-	if arrived := time.Now(); consistency == Serializable && !r.file.lacks(q.request) && r.holdsPresent() {
+	if arrived := time.Now(); consistency == Serializable && !r.file.lacks(q.request) && r.holdsHighWater() {
 		if q.lookUp(ctx, arrived.Add(answerLimit)); q.answered && !Provisional(q.result.Err) {
 			return q.result.Reply, q.result.Err
 		}
@@ -161,12 +161,12 @@ func hasRoomFor(claim *memory.Claim, replyBytes int) bool {
 	return claim == nil || size <= memory.Allowance || claim.TryGrow(size)
 }
 
-// accept decodes what a helper answered at or above index, and makes it part of the present.
+// accept decodes what a helper answered at or above index, and makes it part of the high-water mark.
 func (r *Reader) accept(encoded []byte, index uint64) (result state.Result, ok bool) {
 	if result.UnmarshalBinary(encoded) != nil {
 		return result, false
 	}
-	r.present.showIndex(max(index, result.Index)) // a helper of an earlier version names no index
+	r.highWater.showIndex(max(index, result.Index)) // a helper of an earlier version names no index
 	return result, true
 }
 

@@ -5,7 +5,7 @@
 //
 //  1. A read pins one view and reads nothing else. A scan reads one revision.
 //  2. A linearizable read is decided at or above a read index that was asked for after it arrived.
-//  3. Every other call is decided at or above the replica's present: all that it has
+//  3. Every other call is decided at or above the replica's high-water mark: all that it has
 //     shown any client. While the file is older, such a call is made linearizable.
 //  4. After a start, the file decides nothing until a read index has found it up to date.
 //  5. A denial comes only from a linearizable read, since clients take it as final.
@@ -108,7 +108,7 @@ type Options struct {
 type Reader struct {
 	life        context.Context
 	file        file
-	present     present
+	highWater   highWater
 	network     *peer.Network
 	upstream    Upstream
 	load        Load

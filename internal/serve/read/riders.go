@@ -39,7 +39,7 @@ type List interface {
 
 // ReadList takes a list through its round, if it needs one. It never blocks.
 func (r *Reader) ReadList(pace batch.Pace, consistency Consistency, list List) {
-	if outside := r.file.lacksKeys(list); !outside && consistency == Serializable && r.holdsPresent() {
+	if outside := r.file.lacksKeys(list); !outside && consistency == Serializable && r.holdsHighWater() {
 		list.Proceed(Serializable)
 	} else {
 		r.rounds.Add(pace, waiter{rider: listRider{list}, outside: outside})
@@ -49,7 +49,7 @@ func (r *Reader) ReadList(pace batch.Pace, consistency Consistency, list List) {
 // AnswerSmall answers a serializable list on the caller's goroutine, in one message and with no claim on memory.
 // It reports false if the list needs a Scan: it is not small, or the file may not decide it.
 func (r *Reader) AnswerSmall(list KeyRead) bool {
-	view, holds := r.pinPresent()
+	view, holds := r.pinHighWater()
 	s := sitAt(view)
 	defer s.end()
 	if !holds || r.file.lacksKeys(list) {

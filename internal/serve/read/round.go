@@ -119,9 +119,9 @@ func (r *Reader) answerWaiters(round Round, waiters []waiter) {
 	}
 	r.awaitFeed(round)
 	indexed := time.Now()
-	patience := round.limits.applyPatience(indexed.Sub(round.opened))
+	patience := round.limits.applyTimeout(indexed.Sub(round.opened))
 	if round.Here = round.Err == nil && !round.outside && r.file.reach(r.life, round.Index, patience); round.Here {
-		r.present.found.Store(true)
+		r.highWater.found.Store(true)
 		round.cold = r.file.cold() && !r.load.PeersCold()
 	}
 	for _, w := range waiting {

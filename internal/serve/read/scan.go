@@ -147,7 +147,7 @@ func (s *scan) readPiece(ctx context.Context) {
 		s.lookUp(ctx, time.Time{})
 	case s.piece.Revision != 0:
 		s.reader.offerPatiently(ctx, s, s.index, s.helper)
-	case s.Diverted != nil, s.Consistency == Serializable && !s.reader.file.lacks(s.Request) && s.reader.holdsPresent():
+	case s.Diverted != nil, s.Consistency == Serializable && !s.reader.file.lacks(s.Request) && s.reader.holdsHighWater():
 		s.lookUp(ctx, time.Time{})
 		s.answered = !Provisional(s.err)
 	}

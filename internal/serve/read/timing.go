@@ -101,10 +101,10 @@ func (l limits) afterAbsence(absence time.Duration) limits {
 	return l
 }
 
-// applyPatience is how long a round that took this long waits for the applier.
+// applyTimeout is how long a round that took this long waits for the applier.
 // Forwarding would take a round trip too, and on a slow network its replies would
 // hold up the very entries that are awaited. It leaves time for one helper.
-func (l limits) applyPatience(took time.Duration) time.Duration {
+func (l limits) applyTimeout(took time.Duration) time.Duration {
 	return max(min(took, l.answer-l.hop-took), applyLimit)
 }
 

@@ -30,7 +30,7 @@ func TestFreshVerdictOnAWatchWaitsForARoundThoughTheReplicaSeemsToFollow(t *test
 		synctest.Test(t, func(t *testing.T) {
 			r := testReader(t, filledDisk(t).Store)
 			r.upstream = new(returning)
-			r.present.found.Store(true)
+			r.highWater.found.Store(true)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			if err := r.MayRead(ctx, state.Credential{}, []byte("key"), nil, fresh); !errors.Is(err, want) {
