@@ -93,7 +93,7 @@ func (m *Migration) lead(ctx context.Context) {
 	tasks.Go(func() { m.keys.follow(ctx) })
 	for name, look := range map[string]func(context.Context) error{
 		"copying leases": m.leases.tendLeases, "copying users and roles": m.accounts.copyPermissions, "copying passwords": m.accounts.copyPasswords,
-		"copying compactions": m.copyFloor, "lifting the fence of a failed cut": m.cutter.tendFences,
+		"copying compactions": m.copyFloor, "lifting the fence of a failed cut": m.tendFences,
 	} {
 		tasks.Go(func() { m.poll(ctx, name, look) })
 	}
