@@ -45,6 +45,7 @@ func outgrowPeers(t *testing.T, flags ...string) (*mixed, *node) {
 	return m, first
 }
 
+// Promises: fork-7.
 func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
 	m, first := outgrowPeers(t)
 	m.Heal()

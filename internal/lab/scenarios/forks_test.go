@@ -78,6 +78,8 @@ func TestVotersThatMissedARevertedOnesGivingWayStopOnceInReach(t *testing.T) {
 }
 
 // One old peer alone can expose the reverted voter, but cannot say who the members are.
+//
+// Promises: fork-7.
 func TestVotersThatARevertedOneWasGivenStopOnceItsPeersHaveALeader(t *testing.T) {
 	s, first, added := regrownStore(t)
 	s.Node(2).Kill()

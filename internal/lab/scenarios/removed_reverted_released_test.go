@@ -5,6 +5,8 @@ package scenarios
 import "testing"
 
 // An earlier release leaves no trace of a removal but its log, and none once that is trimmed.
+//
+// Promises: fork-7.
 func TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{"in the log": nil, "trimmed": {"--snapshot-count=8", "--snapshot-catchup-entries=2"}} {
