@@ -56,12 +56,14 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 		m.config.Place.Priority = 1
 	}
 	t.link(cluster.Link{Delay: betweenRegions})
+	t.setSmallJobs(0) // a job of tiny steps holds up writes for a commit each, which is no pause of the switch's
 	report := history.NewReport()
 	err := o.try(func() {
 		o.install(load)
 		t.register()
 		report.Merge(t.underLoad(load, torture.HistoryFile, func() {
 			t.switchCalmly()
+			t.bringInSmallJobs()
 			for range 3 {
 				t.switchAmidTrouble()
 			}
@@ -89,6 +91,23 @@ func (t *twoRegions) equip(own, other site) {
 			m.config.Follow = append(m.config.Follow, far.PeerURL())
 		}
 	}
+}
+
+func (t *twoRegions) setSmallJobs(oneIn int) {
+	for _, m := range t.machines {
+		m.config.SmallJobs = oneIn
+	}
+}
+
+func (t *twoRegions) bringInSmallJobs() {
+	if t.SmallJobs == 0 {
+		return
+	}
+	t.setSmallJobs(t.SmallJobs)
+	for _, m := range t.machines {
+		t.restart(m)
+	}
+	t.awaitRest()
 }
 
 func (t *twoRegions) link(link cluster.Link) { t.connect(t.primary.machines, t.standby.machines, link) }
