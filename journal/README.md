@@ -149,6 +149,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | [archive](archive.md) | Continuous backup: closed files, eras, and telling a short copy from a whole one |
 | [revert](revert.md) | Undoing a bad write as a client; the times of revisions |
 | [standby-region](standby-region.md) | A planned switch as changes of members, a forced one as `accept`, and who yields |
+| [review-of-the-standby-region](review-of-the-standby-region.md) | A model-made review: five faults, two unsteady tests, and the pause measured |
 | [live-migration](live-migration.md) | Following a running etcd, the fence and the cut; settable request limits |
 | [on-kubernetes](on-kubernetes.md) | Founding once under a StatefulSet, an image built without an engine, and what was not run |
 | [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port |

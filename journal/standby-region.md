@@ -74,8 +74,6 @@ Fifty seeds of the simulator passed, with about 250 planned switches and 100 for
 
 - A forced promotion verifies and hashes each file with the ports closed, so it takes as long as `accept`. It was not timed on a large file.
 - A founder that is a few entries behind takes a whole file. The standby's replicas could level their logs first.
-- Untested: a client certificate as the login, a standby of more than three, and the recoveries that end in `accept` or in a restore of a standby's disk. Nobody but its author, a model, has read the code.
+- Untested: the recoveries from a forced promotion that end in `accept` or in a restore of a standby's disk.
 
-## An open failure
-
-`TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields` failed in one run of four: its only one on two cores, beside the other two scenarios. It failed after 7 s, which suggests its setup or the first refusals, but the message was not kept and the cause is unknown.
+[A review](review-of-the-standby-region.md) followed. It also explains a failure of `TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields` on two cores.
