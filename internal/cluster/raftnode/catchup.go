@@ -27,12 +27,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// catchUpBytes is one append, which the follower takes inside its own drive.
-	catchUpBytes = 256 << 10
-	// catchUpWindow appends may be unacknowledged: 200 MB/s at a round trip of 20 ms.
-	catchUpWindow = 16
-)
+// catchUpBytes is one append, which the follower takes inside its own drive.
+const catchUpBytes = 256 << 10
 
 // catchUp sends old entries to one follower, during one term.
 type catchUp struct {
@@ -107,29 +103,24 @@ func (rs *catchUps) connect(ctx context.Context, r *catchUp) error {
 	hello.CatchUp = true
 	conn, err := n.greeter.greet(ctx, address, hello)
 	if err != nil {
-		return rs.run(ctx, r, n.links.sendMessage)
+		return rs.run(ctx, r, flight{}, n.links.sendMessage) // which heartbeats share
 	}
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
 	n.tasks.Go(conn.AwaitClose)
 	var encoded encoder
-	return rs.run(ctx, r, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).decompresses()) })
+	return rs.run(ctx, r, flight{widest: widestCatchUp}, func(m *raftpb.Message) bool { return encoded.send(outbox, m, n.inlet(r.to).decompresses()) })
 }
 
 // run sends appends until one is refused or ctx ends. Its error is the disk's.
-func (rs *catchUps) run(ctx context.Context, r *catchUp, send func(*raftpb.Message) bool) error {
+func (rs *catchUps) run(ctx context.Context, r *catchUp, inFlight flight, send func(*raftpb.Message) bool) error {
 	n := rs.node
-	var (
-		sent     uint64   // the last index that is on its way
-		inFlight []uint64 // where each unacknowledged append ends
-	)
+	var sent uint64 // the last index that is on its way
 	for ctx.Err() == nil {
 		match, last := r.match.Load(), n.Store.LastIndex()
-		for len(inFlight) > 0 && inFlight[0] <= match {
-			inFlight = inFlight[1:]
-		}
+		inFlight.acknowledge(match, time.Now())
 		sent = max(sent, match)
-		if len(inFlight) == catchUpWindow || sent >= last {
+		if !inFlight.hasRoom() || sent >= last {
 			if r.awaitMove(ctx) {
 				continue
 			}
@@ -146,7 +137,7 @@ func (rs *catchUps) run(ctx context.Context, r *catchUp, send func(*raftpb.Messa
 		}
 		if len(entries) > 0 {
 			sent += uint64(len(entries))
-			inFlight = append(inFlight, sent)
+			inFlight.add(entries)
 		}
 	}
 	return nil

@@ -95,6 +95,8 @@ const (
 	// catchUpNudge is how long a catch-up waits before it sends an empty append, which
 	// keeps its connection open and is rejected if earlier ones were dropped.
 	catchUpNudge = 250 * time.Millisecond
+	// flightTime is about the longest that a widened window queues appends for.
+	flightTime = 500 * time.Millisecond
 )
 
 // For report.go.
