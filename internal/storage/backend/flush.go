@@ -27,10 +27,7 @@ func (g *generation) flush() (int, error) {
 		if err := g.file.commit(&g.base, batch); err != nil {
 			return 0, err
 		}
-		g.growth.follow(g.handle.limits, flushReport{
-			began: frozen, changes: changes.bytes, pageBytes: g.file.engine.PageBytes(),
-			syncing: g.file.device.takeSyncTime(), replaying: g.replaying.Load(),
-		})
+		g.growth.follow(g.handle.limits, flushReport{frozen, changes.bytes, g.file.engine.PageBytes(), g.replaying.Load()})
 		g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
 		g.file.limitPins(g.base, g.handle.limits)
 		g.cleaning.More, g.cleaning.Commit = true, false

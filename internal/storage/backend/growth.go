@@ -7,9 +7,8 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 )
 
-// A growth is what a heavy load adds to the size of a flush, to spread two costs. Small, scattered writes
-// rewrite pages all over the index, so a flush that is four times as large writes half as many for each change.
-// And each flush ends in three syncs, during which the flusher writes nothing.
+// A growth is what a heavy load of small, scattered writes adds to the size of a flush. Each flush
+// rewrites pages all over the index, so one that is four times as large writes half as many for each change.
 type growth struct {
 	added atomic.Int64
 	last  time.Time // when the last flush began
@@ -20,37 +19,33 @@ type flushReport struct {
 	began     time.Time
 	changes   int   // their bytes in the overlay
 	pageBytes int64 // written for the trees
-	syncing   time.Duration
 	replaying bool
 }
 
 const (
 	// grownInterval is the time between flushes that growth aims for.
 	grownInterval = time.Second
-	// Flushes grow only while pages are at least this share of their changes, or syncs this share of the time.
-	// Large values on a quick disk would gain nothing.
-	worthwhilePages, worthwhileSyncs = 8, 4
+	// Flushes grow only while pages are at least this share of their changes. Large values would gain nothing.
+	worthwhilePages = 8
 )
 
 func (g *growth) bytes() int { return int(g.added.Load()) }
 
 // follow sizes the next flush. It grows by a quarter at most, so that a short burst takes little memory.
 // The replay after a swap is such a burst at any load, so there it grows more slowly still, unless the index is so large that
-// pages are most of what it writes, or it waits for syncs.
+// pages are most of what it writes.
 func (g *growth) follow(l limits, r flushReport) {
-	interval := max(r.began.Sub(g.last), time.Millisecond)
-	wanted := float64(r.changes) * grownInterval.Seconds() / interval.Seconds()
+	wanted := float64(r.changes) * grownInterval.Seconds() / max(r.began.Sub(g.last), time.Millisecond).Seconds()
 	first := g.last.IsZero()
 	if g.last = r.began; first { // so there is no rate yet
 		return
 	}
-	slowSyncs := r.syncing > interval/worthwhileSyncs
-	if r.pageBytes < int64(r.changes/worthwhilePages) && !slowSyncs {
+	if r.pageBytes < int64(r.changes/worthwhilePages) {
 		wanted = 0
 	}
 	now := float64(l.flushBytes + g.bytes())
 	most := now * 1.25
-	if r.replaying && r.pageBytes < int64(r.changes) && !slowSyncs {
+	if r.replaying && r.pageBytes < int64(r.changes) {
 		most = now * 1.05
 	}
 	next := int64(min(max(wanted, now/2), most)) - int64(l.flushBytes)

@@ -16,7 +16,7 @@ func TestFlushesGrowOnlyUnderAHeavyLoadOfSmallWrites(t *testing.T) {
 		for range flushes {
 			changes := l.flushBytes + g.bytes()
 			now = now.Add(time.Duration(changes) * time.Second / time.Duration(bytesPerSecond))
-			g.follow(l, flushReport{now, changes, int64(changes * pagePercent / 100), 0, replaying})
+			g.follow(l, flushReport{now, changes, int64(changes * pagePercent / 100), replaying})
 		}
 		return g.bytes()
 	}
