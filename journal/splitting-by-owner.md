@@ -11,7 +11,7 @@ The architecture page described each mechanism, and named few of the functions t
 | Lines in `cluster/join` | 3,069 | 2,489 |
 | Methods of `migrate.Migration` | 70 | 4, and 24 in the largest of its seven parts |
 | Methods of `watch.Hub` | 73 | 70 |
-| Files that declare the server's 420 or so time constants | 185 | 79 |
+| Files that declare the server's 420 or so time constants | 185 | 57, in 52 packages |
 | Packages that call a codec for the log, files, events or entries | 4 | 1 |
 | The architecture | One page of 564 lines | Ten pages, of up to 142 |
 

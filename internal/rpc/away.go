@@ -7,10 +7,6 @@ import (
 	"time"
 )
 
-// absence is how long a client that was sent away has to do without this endpoint. It is long enough
-// for a login elsewhere, and a client that has no other endpoint still gets a read answered within 500 ms.
-const absence = 350 * time.Millisecond
-
 // absentees are the clients that have just been sent away, and have yet to connect again.
 type absentees struct {
 	mu     sync.Mutex

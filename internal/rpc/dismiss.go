@@ -8,9 +8,6 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// dismissalStep is the time between two groups of clients that are sent away.
-const dismissalStep = 20 * time.Millisecond
-
 var errDismissed = errors.New("this replica is drained, and takes only HTTP/1")
 
 // Dismiss takes no more HTTP/2 connections, and asks those that it has to go elsewhere, evenly over a time.

@@ -18,12 +18,8 @@ import (
 	"google.golang.org/grpc/codes"
 )
 
-const (
-	// maxPlainCalls bounds plain HTTP/2 requests in progress. The JSON gateway can take only half.
-	maxPlainCalls = 8192
-	// httpIdleTimeout frees an HTTP/1 connection's place under the connection limit.
-	httpIdleTimeout = 2 * time.Minute
-)
+// maxPlainCalls bounds plain HTTP/2 requests in progress. The JSON gateway can take only half.
+const maxPlainCalls = 8192
 
 // http1Server is net/http's server, and the listener through which it is
 // given the HTTP/1 connections.

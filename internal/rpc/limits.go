@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"math"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -63,18 +62,6 @@ const (
 	spareDescriptors = 1024
 	// probeConns of those are for HTTP-only listeners, so that probes get through a full client port.
 	probeConns = 64
-)
-
-// Time.
-const (
-	sweepPeriod = time.Second
-	// greetingTimeout bounds the TLS handshake and the first request or preface.
-	greetingTimeout = 20 * time.Second
-	// lingerTime is how long a client gets to read our last bytes and hang up.
-	lingerTime = time.Second
-	// A silent client is pinged after quietTime and dropped after pingTimeout more.
-	quietTime   = 2 * time.Hour
-	pingTimeout = 20 * time.Second
 )
 
 var (

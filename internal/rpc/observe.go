@@ -7,12 +7,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const (
-	// SlowCall is how long a unary call may take before an Observer hears of it.
-	SlowCall = 300 * time.Millisecond
-	// headBytes is how much of its request a call keeps, which is enough for most keys and ranges.
-	headBytes = 127
-)
+// headBytes is how much of its request a call keeps, which is enough for most keys and ranges.
+const headBytes = 127
 
 // A Call is what an [Observer] or a [Tap] may know of one. It is only lent.
 type Call struct {

@@ -10,9 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// burstGap is how soon after a write more output suggests a burst.
-const burstGap = 30 * time.Microsecond
-
 // buffer is pooled scratch space.
 type buffer struct{ bytes []byte }
 

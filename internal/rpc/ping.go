@@ -10,14 +10,9 @@ import (
 // and has no such ping outstanding. With small replies that is once per call,
 // which doubles our system calls. So the answer to that one ping waits until
 // there is traffic worth measuring. All other pings are answered at once.
-const (
-	// probeBytes is the traffic that releases a held answer. The client sends a
-	// window update at about this point anyway.
-	probeBytes = 16 << 10
-	// After probeRide the answer goes with the next data, and after probeHold by itself.
-	probeRide = 20 * time.Second
-	probeHold = 30 * time.Second
-)
+// probeBytes is the traffic that releases a held answer. The client sends a
+// window update at about this point anyway.
+const probeBytes = 16 << 10
 
 var (
 	bandwidthProbe = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -31,9 +30,6 @@ const (
 	heldBytes = 64 << 20
 	// changeOverhead is about what a change takes in memory beyond its key and value.
 	changeOverhead = 200
-	// A member has stalled if it sends nothing of what it owes for stallTime. One pass may take passLimit.
-	stallTime = time.Second
-	passLimit = 30 * time.Second
 )
 
 // ErrNeedsSnapshot means that the changes that were asked for are not to be had by a watch.

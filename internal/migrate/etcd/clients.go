@@ -14,20 +14,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-)
-
-const (
-	// readingLimit is how long calls may be held back while etcd's metrics are read.
-	readingLimit = time.Second
-	// stragglerLimit outlasts a call whose proposal etcd has dropped in an election, and which ends only at its timeout.
-	stragglerLimit = 10 * time.Second
 )
 
 var (

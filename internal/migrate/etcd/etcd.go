@@ -33,16 +33,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	// greetingLimit is how long a member has to say who it is, and loginLimit to check a password.
-	greetingLimit = 2 * time.Second
-	loginLimit    = 10 * time.Second
-	// memberPause follows when no member has answered. After memberPatience a call is not sent.
-	memberPause    = 20 * time.Millisecond
-	memberPatience = time.Second
-	// window lets a snapshot fill a long link. Without it, gRPC would also ping as it measures one.
-	window = 16 << 20
-)
+// window lets a snapshot fill a long link. Without it, gRPC would also ping as it measures one.
+const window = 16 << 20
 
 // The versions whose fence and file have been checked.
 var oldest, firstUnknown = semver.Version{Major: 3, Minor: 5}, semver.Version{Major: 3, Minor: 8}
@@ -173,7 +165,7 @@ func (c *Cluster) pick(ctx context.Context) (*member, error) {
 			return m, nil
 		}
 		c.leave(m)
-		if err = cmp.Or(err, greeting); ctx.Err() != nil || tries%len(c.members) == 0 && (time.Since(began) > memberPatience || !wait.Sleep(ctx, memberPause)) {
+		if err = cmp.Or(err, greeting); ctx.Err() != nil || tries%len(c.members) == 0 && (time.Since(began) > memberTimeout || !wait.Sleep(ctx, memberPause)) {
 			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 		}
 	}

@@ -17,9 +17,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-// snapshotSilence is how long a snapshot may make no progress.
-const snapshotSilence = 10 * time.Second
-
 // anyKey serves a read whose answer does not matter.
 var anyKey = []byte{0}
 

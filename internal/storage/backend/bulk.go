@@ -18,12 +18,6 @@ const (
 	leastBulkRate = 100 << 20
 )
 
-// These are the waits for a piece that a writer puts up with. The one that accepts more takes the disk from the other.
-const (
-	backgroundDelay = 1500 * time.Microsecond // staging and cleaning
-	flushDelay      = 4 * time.Millisecond
-)
-
 // A governor sizes a writer's pieces by how long they wait, as LEDBAT sizes a connection's window.
 type governor struct {
 	target   time.Duration

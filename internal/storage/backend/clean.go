@@ -13,12 +13,8 @@ import (
 // room back. Every replica compacts at the same entry, so cleaning at full speed
 // would be a burst on all their disks at once. It is spread out instead.
 const (
-	// cleaningTime is how long the garbage that is in excess should take to go, at the present pace.
-	cleaningTime = 8 * time.Second
 	// cleaningRate is the most bytes a second that it writes for that: a third of a small cloud volume.
 	cleaningRate = 40 << 20
-	// longestCleaningPause is the most that a step puts off the next.
-	longestCleaningPause = time.Second
 	// Once the excess is an eighth of the data and this much, writes wait for the cleaner.
 	alarmingExcess = 256 << 20
 	// A debt of leastOwed starts a step whatever the pace, and such a step writes up to largestStep.

@@ -22,12 +22,8 @@ type flushReport struct {
 	replaying bool
 }
 
-const (
-	// grownInterval is the time between flushes that growth aims for.
-	grownInterval = time.Second
-	// Flushes grow only while pages are at least this share of their changes. Large values would gain nothing.
-	worthwhilePages = 8
-)
+// Flushes grow only while pages are at least this share of their changes. Large values would gain nothing.
+const worthwhilePages = 8
 
 func (g *growth) bytes() int { return int(g.added.Load()) }
 

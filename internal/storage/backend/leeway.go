@@ -13,12 +13,8 @@ type leeway struct {
 	noted  time.Time
 }
 
-const (
-	// leewayTime is about how long a flush counts.
-	leewayTime = 20 * time.Second
-	// lightRate, in bytes a second, earns no leeway.
-	lightRate = 16 << 20
-)
+// lightRate, in bytes a second, earns no leeway.
+const lightRate = 16 << 20
 
 // after counts a flush, which may be empty, and returns the leeway. That is at most half of the data, and a quarter of the disk's free room.
 func (l *leeway) after(flushed int, now time.Time, live, free int64) int64 {

@@ -3,23 +3,12 @@ package backend
 import "time"
 
 const (
-	// stallAfter is the wait for one step that shows the disk to be saturated.
-	stallAfter = 10 * time.Millisecond
 	// headroom is how much slower than the disk staging then goes.
 	headroom = 1.15
-	// maxInterval leaves staging 100 MiB/s at least. Waits that pacing cannot
-	// cure, for a processor for one, would otherwise slow it without end.
-	maxInterval = 20 * time.Millisecond
-	// maxPacedTime is the longest that pacing alone makes a file take. A longer
-	// transfer costs more than it spares: the sender's file grows under its pin,
-	// and all that is written meanwhile must be kept and replayed.
-	maxPacedTime = 16 * time.Second
 	// speedUp shortens the interval after each step, to find the limit again.
 	speedUp = 0.998
 	// Pacing ends once the interval is this share of the safe one with no stall: the limit has gone.
 	lifted = 0.6
-	// A disk is at its limit once stalls have taken a quarter of the time for this long.
-	judgeAfter = 250 * time.Millisecond
 )
 
 // A pacer keeps staging just under the rate that the disk sustains.

@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// pinsPeriod is how often Pins looks over its views.
-const pinsPeriod = time.Second
-
 // Pins holds the view of each long read between its pieces, so that neither compaction nor
 // a swap takes its revision away. A read that loses its pin can go on if the revision is still there.
 // The zero value is ready for use.

@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// quietAfter is how long after the last write background work stops resting.
-const quietAfter = 50 * time.Millisecond
-
 // Each flush comes at between these percentages of its limits. Replicas apply
 // the same writes, so otherwise they all flush at the same moment, and no
 // majority is left whose log has its disk to itself.

@@ -2,12 +2,8 @@ package backend
 
 import "time"
 
-const (
-	// slowStep is twice what copying a step of staging into free memory takes on a busy machine.
-	slowStep = 2 * time.Millisecond
-	// supplySteps are judged together, so that a stall or two count for nothing.
-	supplySteps = 16
-)
+// supplySteps are judged together, so that a stall or two count for nothing.
+const supplySteps = 16
 
 // A pageSupply notices that memory for a staged file is hard to come by. The kernel then has to take it from other files,
 // or a virtual machine has to get it from its host, which can make writing ten times slower: journal/a-large-swap.md.

@@ -67,10 +67,6 @@ func overlaid[T any](older, newer []T, compare func(T, T) int) []T {
 	return append(merged, older...)
 }
 
-// maxSweepTime bounds steps that read much and remove little.
-// In the replay after a swap, the applier waits for each flush.
-const maxSweepTime, maxSweepTimeInReplay = 250 * time.Millisecond, 50 * time.Millisecond
-
 // sweep runs steps of compaction until none is left or they have done enough.
 // A flush of the smallest records has fewer than those steps remove, so
 // compaction keeps up at any rate of writes.

@@ -1,0 +1,34 @@
+package etcd
+
+import "time"
+
+// For changes.go.
+const (
+	// A member has stalled if it sends nothing of what it owes for stallTime. One pass may take passLimit.
+	stallTime = time.Second
+	passLimit = 30 * time.Second
+)
+
+// For clients.go.
+const (
+	// readingLimit is how long calls may be held back while etcd's metrics are read.
+	readingLimit = time.Second
+	// stragglerLimit outlasts a call whose proposal etcd has dropped in an election, and which ends only at its timeout.
+	stragglerLimit = 10 * time.Second
+)
+
+// For etcd.go.
+const (
+	// greetingLimit is how long a member has to say who it is, and loginLimit to check a password.
+	greetingLimit = 2 * time.Second
+	loginLimit    = 10 * time.Second
+	// memberPause follows when no member has answered. After memberTimeout a call is not sent.
+	memberPause   = 20 * time.Millisecond
+	memberTimeout = time.Second
+)
+
+// For keys.go.
+const (
+	// snapshotSilence is how long a snapshot may make no progress.
+	snapshotSilence = 10 * time.Second
+)
