@@ -28,6 +28,24 @@ func sample(now time.Time) Cluster {
 	return c
 }
 
+func TestTableNamesTheReplicasThatRunAnOlderBuild(t *testing.T) {
+	var c Cluster
+	c.Add(
+		Replica{ID: "1", Name: "a", Role: Leader, ClusterVersion: 3, NewestClusterVersion: 4},
+		Replica{ID: "2", Name: "b", Role: Follower, ClusterVersion: 3, NewestClusterVersion: 3},
+		Replica{ID: "3", Name: "c", Role: Unreachable},
+		Replica{ID: "4", Name: "r\n1", Role: ReadReplica, ClusterVersion: 3, NewestClusterVersion: 3},
+		Replica{ID: "5", Name: "r2", Role: ReadReplica, Unasked: true},
+	)
+	var table strings.Builder
+	if err := c.WriteTable(&table); err != nil {
+		t.Fatal(err)
+	}
+	if want := `These replicas run an older build than the others: b, "r\n1".` + "\n"; !strings.HasSuffix(table.String(), want) {
+		t.Errorf("the table does not end in %q:\n%s", want, &table)
+	}
+}
+
 func TestTable(t *testing.T) {
 	var table strings.Builder
 	if err := sample(time.Now()).WriteTable(&table); err != nil {

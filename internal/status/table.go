@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 // WriteTable prints a line for each replica, and then any problems.
@@ -38,6 +40,7 @@ func (c Cluster) WriteTable(w io.Writer) error {
 		}
 	}
 	c.describeHolds(&problems)
+	c.describeBuilds(&problems)
 	c.describeArchives(&problems)
 	if zone := c.crowdedZone(); zone != "" {
 		fmt.Fprintf(&problems, "Zone %s has so many voters that the cluster would not outlast its loss.\n", printable(zone))
@@ -86,6 +89,23 @@ func (c Cluster) describeHolds(w io.Writer) {
 		if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.Hold == hold }); i >= 0 {
 			fmt.Fprintf(w, "The cluster's version is held at %d by `%s`, until `swapline upgrade finish`.\n", c.Replicas[i].ClusterVersion, hold)
 		}
+	}
+}
+
+// describeBuilds names the replicas that an upgrade has yet to reach.
+func (c Cluster) describeBuilds(w io.Writer) {
+	var newest compat.Version
+	for _, r := range c.Replicas {
+		newest = max(newest, r.NewestClusterVersion)
+	}
+	var older []string
+	for _, r := range c.Replicas {
+		if r.answered() && r.NewestClusterVersion < newest {
+			older = append(older, printable(r.Name))
+		}
+	}
+	if len(older) > 0 {
+		fmt.Fprintf(w, "These replicas run an older build than the others: %s.\n", strings.Join(older, ", "))
 	}
 }
 

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -11,11 +12,15 @@ const acceptAdvice = "stop every member, run `swapline accept --data-dir DIR` on
 // notYet says why a replica cannot go on now. It is worth trying again.
 type notYet struct {
 	reason string
+	// public stands in for a reason that only the log may show, since a status needs no login.
+	public string
 	// majorityLost is set if this replica's own cluster may have lost most of its disks.
 	majorityLost bool
 }
 
 func (n notYet) Error() string { return n.reason }
+
+func (n notYet) forStatus() string { return cmp.Or(n.public, n.reason) }
 
 func notYetf(format string, details ...any) notYet {
 	return notYet{reason: fmt.Sprintf(format, details...)}

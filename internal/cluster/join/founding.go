@@ -128,7 +128,9 @@ func gather(self NodeStatus, names []string, answers []answer) (founders []NodeS
 		case !answers[i].MayFound && !answers[i].AwaitsInit:
 			return nil, notYetf("%q has been in a cluster, or was started with --initial-cluster-state existing", name)
 		case answers[i].Charter != self.Charter:
-			return nil, notYetf("the founders' flags differ: %q has %s, and this replica %s", name, answers[i].Charter, self.Charter)
+			differ := notYetf("the founders' flags differ: %q has %s, and this replica %s", name, answers[i].Charter, self.Charter)
+			differ.public = fmt.Sprintf("%q has another --initial-cluster or --initial-cluster-token, as the log shows", name)
+			return nil, differ
 		}
 		if slices.ContainsFunc(founders, func(s NodeStatus) bool { return s.ID == answers[i].ID }) {
 			return nil, notYetf("%q has the ID of another founder, as its disk is a copy: move its data directory away", name)

@@ -36,6 +36,8 @@ type starter struct {
 	stranded atomic.Bool
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
+	// obstacle is what holds Join up, while something does.
+	obstacle atomic.Pointer[string]
 }
 
 func newStarter(on surveyor) *starter {
@@ -89,6 +91,7 @@ func (s *starter) Join(ctx context.Context) error {
 		return err
 	}
 	s.listener.start()
+	defer s.obstacle.Store(nil)
 	outside, contested := newComplaints(s.logger, "not in a cluster yet"), newComplaints(s.logger, "refusing clients")
 	for {
 		now, err := s.observe(ctx)
@@ -102,8 +105,10 @@ func (s *starter) Join(ctx context.Context) error {
 		err = s.carryOut(ctx, next, now)
 		switch obstacle, retry := errors.AsType[notYet](err); {
 		case retry && now.disk.Cluster == 0:
+			s.obstacle.Store(new("is not in a cluster yet: " + obstacle.forStatus()))
 			outside.make(obstacle)
 		case retry:
+			s.obstacle.Store(new("is refusing clients: " + obstacle.forStatus()))
 			contested.make(obstacle)
 		case err != nil:
 			return err
@@ -112,6 +117,14 @@ func (s *starter) Join(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// Obstacle says why Join is waiting, or returns nil. The replica's name is its subject.
+func (s *starter) Obstacle() error {
+	if obstacle := s.obstacle.Load(); obstacle != nil {
+		return errors.New(*obstacle)
+	}
+	return nil
 }
 
 // drawOwnID gives a disk with no cluster a new ID, unless it drew its own under this

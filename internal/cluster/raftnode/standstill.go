@@ -44,6 +44,9 @@ func (n *Node) Standstill() error {
 	return nil
 }
 
+// Obstacle says what keeps this member out of a cluster, or returns nil.
+func (n *Node) Obstacle() error { return n.joiner.Obstacle() }
+
 // waived reports whether this voter or a peer lets any majority elect. Only the voter
 // with the longest log can win, and the operator need not know which that is. It is called inside drive.
 func (s *standstill) waived() bool {

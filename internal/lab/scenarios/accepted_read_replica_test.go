@@ -79,6 +79,7 @@ func TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas(t *testing.T) {
 	voters, reader := s.loseMajorityBesideAReadReplica()
 	s.run(voters...)
 	s.awaitLogNotService(voters[0], "has not heard from 1 of the read replicas")
+	s.expectOperation(voters[0], true, "has not heard from 1 of the read replicas", "status")
 	s.serveNothing(voters...)
 	s.run(reader)
 	s.awaitLogNotService(voters[0], "restore its storage file")
