@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -9,21 +10,26 @@ import (
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/seed"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 type acceptCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"The stopped member's data directory."`
 	revisionChoice
-	WaitFor            config.URLs `placeholder:"URLS" help:"Peer URLs of read replicas that the founders must hear, besides those that the disk lists."`
+	WaitFor            config.URLs `placeholder:"URLS" help:"Peer URLs of read replicas to wait for, besides those that the disk lists."`
 	GiveUp             []string    `placeholder:"NAME" help:"Members and read replicas to go on without, with any writes that only they have."`
 	GiveUpReadReplicas bool        `help:"Give up every read replica that the disk lists."`
 }
 
 func (c acceptCommand) Help() string {
-	return `Use this only when a majority of the members' disks are lost or in doubt. Stop every member, run it on each
-one's directory, and start them with the same --initial-cluster. They found a new cluster from the most advanced
-disk, if all are of one cluster. They first wait for every member and read replica that the disks list, unless it is
-given up. Writes that were only on the lost disks are gone.`
+	return `Use this only when half or more of the voters' disks are lost, or cannot be trusted. Writes that were only
+on those disks are gone.
+
+Stop every replica. Run this on each voter's data directory, the empty ones too. Then start the read replicas,
+and start the voters with one --initial-cluster.
+
+The voters wait for every member and read replica that their disks list, except those in --give-up. They then
+start a new cluster from the most advanced disk. All the disks must come from one cluster.`
 }
 
 func (c acceptCommand) Run(ctx context.Context) error {
@@ -32,7 +38,9 @@ func (c acceptCommand) Run(ctx context.Context) error {
 		KeepRevision: c.KeepRevision,
 		Absentees:    datadir.Absentees{WaitFor: c.WaitFor.Strings(), GiveUp: c.GiveUp, GiveUpReadReplicas: c.GiveUpReadReplicas},
 	}, logger)
-	if err != nil {
+	if errors.Is(err, vfs.ErrLocked) {
+		return fmt.Errorf("%w: stop the replica first", err)
+	} else if err != nil {
 		return err
 	}
 	if disk.ReadReplica {

@@ -16,7 +16,7 @@ import (
 )
 
 type benchCommand struct {
-	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run the Tidewater load through a snapshot swap, checking every answer."`
+	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run a fleet's load through a snapshot swap, checking every answer."`
 	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
 	Ramp   benchRampCommand   `cmd:"" help:"Find the most machines of a fleet that are held through a swap."`
 	Wide   benchWideCommand   `cmd:"" help:"Time each feature by itself, beside another server."`

@@ -24,7 +24,7 @@ func (c initCommand) Run() error {
 	if err := seed.Init(c.DataDir, id); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "%s will found a new store. Start every replica with this --store-id:\n", c.DataDir)
+	fmt.Fprintf(os.Stderr, "%s will create a new store. Start every replica with this --store-id:\n", c.DataDir)
 	_, err := fmt.Println(id)
 	return err
 }

@@ -22,7 +22,7 @@ const lastWords = 3 * time.Second
 // commandLine lists the subcommands.
 type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
-	Init     initCommand     `cmd:"" help:"Prepare one voter to found a new store, and print the store's ID."`
+	Init     initCommand     `cmd:"" help:"Prepare one voter to create a new store, and print the store's ID."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Top      topCommand      `cmd:"" help:"Show the busiest users, addresses and prefixes."`
@@ -32,7 +32,7 @@ type commandLine struct {
 	Drain    drainCommand    `cmd:"" help:"Move the lead and the clients off a replica, and wait until it is safe to stop."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
-	Revert   revertCommand   `cmd:"" help:"Put keys back as they were, and keep later writes."`
+	Revert   revertCommand   `cmd:"" help:"Undo writes: put keys back as they were at a time or revision."`
 	Migrate  migrateCommand  `cmd:"" help:"Watch a new cluster follow a running etcd, and have it take over."`
 	Region   regionCommand   `cmd:"" help:"Register a standby region, and move the voters there."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`

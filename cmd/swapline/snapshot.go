@@ -17,8 +17,8 @@ import (
 // snapshotCommand works on the files that `etcdctl snapshot save` writes, whether
 // from Swapline or from etcd. Its flags are etcdutl's.
 type snapshotCommand struct {
-	Restore snapshotRestoreCommand `cmd:"" help:"Make a new cluster's data directory from a backup, or from a snapshot of etcd."`
-	Status  snapshotStatusCommand  `cmd:"" help:"Check a backup or a snapshot of etcd, and describe it."`
+	Restore snapshotRestoreCommand `cmd:"" help:"Make a new cluster's data directory from a backup, an archive or a snapshot of etcd."`
+	Status  snapshotStatusCommand  `cmd:"" help:"Check a backup, an archive or a snapshot of etcd, and describe it."`
 	Export  snapshotExportCommand  `cmd:"" help:"Turn a backup into a snapshot that etcd, or an earlier release of Swapline, can restore."`
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/compat"
 )
 
 type upgradeCommand struct {
@@ -27,7 +28,11 @@ type rootClient struct {
 type upgradeHoldCommand struct{ rootClient }
 
 func (c *upgradeHoldCommand) Run(ctx context.Context) error {
-	return c.steer(ctx, api.HoldUpgrade, "The cluster stays at version %d until `swapline upgrade finish`.\n")
+	err := c.steer(ctx, api.HoldUpgrade, "The cluster stays at version %d until `swapline upgrade finish`.\n")
+	if errors.Is(err, errEarlierRelease) {
+		return fmt.Errorf("%w: to hold its version, start each member's new build with SWAPLINE_HOLD_CLUSTER_VERSION=%d", errEarlierRelease, compat.Third)
+	}
+	return err
 }
 
 type upgradeFinishCommand struct{ rootClient }

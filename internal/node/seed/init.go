@@ -22,7 +22,7 @@ func Init(path string, store state.StoreID) error {
 		return fmt.Errorf("%s is already prepared to found the store %v", path, old.Seed.Store)
 	}
 	if !dir.Unused() {
-		return fmt.Errorf("%s has belonged to a store, or has met one: to found a new store, give an empty --data-dir", path)
+		return fmt.Errorf("%s has belonged to a store, or has met one: to create a new store, give an empty --data-dir", path)
 	}
 	if err := vfs.Mkdir("datadir.layout", string(dir.Live())); err != nil {
 		return err
