@@ -137,6 +137,7 @@ an entry was written. The current ones are in [docs/performance.md](../docs/perf
 | Entry | About |
 |---|---|
 | [the-manual](the-manual.md) | Runbooks, a glossary and a generated index of tests, and which recoveries were run |
+| [first-use](first-use.md) | A model-made trial of the manual by a newcomer: what worked, what confused and what was mended |
 | [lease-hold](lease-hold.md) | Holding leases when a fleet falls silent, with keep-alives that write nothing |
 | [containing-a-client](containing-a-client.md) | Denied writes out of the log, telling a flood from a load, quotas, rates and `top` |
 | [configuration](configuration.md) | etcd's settings, with nothing ignored in silence, and the checks before a move |

@@ -44,6 +44,7 @@ func (n *Node) halt() {
 	n.raft = nil
 }
 
+// settle does all that raft asks for, until it asks for nothing more. It is called inside drive.
 func (n *Node) settle() {
 	n.prover.review()
 	for n.raft.HasReady() {
@@ -59,6 +60,7 @@ func (n *Node) settle() {
 	}
 }
 
+// handle passes each of raft's messages to the log writer, the applier or a peer.
 func (n *Node) handle(ready raft.Ready) {
 	n.historian.openEpoch(ready)
 	own := datadir.Extend(n.Store.History(), ready.Entries) // appends leave before the log has their entries

@@ -35,6 +35,7 @@ type offers struct {
 	open map[uint64]offer // by follower
 }
 
+// send passes raft's MsgSnap to a follower as an offer, which has an index and no data. The follower fetches the file itself.
 func (o *offers) send(m *raftpb.Message) {
 	n := o.node
 	if n.links.sendMessage(m) {

@@ -194,6 +194,7 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 	}
 }
 
+// install publishes a new file. It runs between two batches, so no batch spans two files.
 func (a *Applier) install(s swap, observer Observer) {
 	if s.commit != nil {
 		if err := s.commit(); err != nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// Fetch is steps 1 and 2 of a swap: it has a peer send a file at minIndex or
+// Fetch is a swap's send and stage: it has a peer send a file at minIndex or
 // later, and stages it. The caller must Swap the file in or discard it.
 // The error matches [epoch.ErrForked] if the file has not gone on from this disk's history.
 func (s *Store) Fetch(ctx context.Context, network *peer.Network, donor peer.Address, minIndex uint64) (file snapshot.File, err error) {
@@ -83,7 +83,7 @@ func (s *Store) Unfinished() (donor peer.Address, ok bool) {
 	return s.lastDonor, ok
 }
 
-// Swap is steps 3 and 4: it makes a staged file the truth and publishes it.
+// Swap is commit and publish: it makes a staged file the truth and publishes it.
 // Nothing may be appended to the log meanwhile. There is no way back from an
 // error: the replica must stop, and a restart finds the old file or the new.
 func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
@@ -108,7 +108,7 @@ func (s *Store) Swap(ctx context.Context, file *backend.Staged) error {
 	return s.Applier.Install(ctx, file, nil)
 }
 
-// Overtake is steps 3 and 4 for a file whose entries the log has, and knows to be committed. The log goes on
+// Overtake is [Store.Swap] for a file whose entries the log has, and knows to be committed. The log goes on
 // as it is, so a restart finds what it would if the applier had got there itself. origin is for [Store.NoteOrigin].
 // After an error the old file goes on, unless the store has failed, and the caller must discard the new one.
 func (s *Store) Overtake(ctx context.Context, file *backend.Staged, origin uint64) error {

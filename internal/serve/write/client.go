@@ -39,7 +39,8 @@ func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
 	return p.conclude(ctx, r.outcomes[0])
 }
 
-// Start is Commit for a client's command that is not wide. It never blocks. account is that of the client's connection.
+// Start is Commit for a client's command that names only single keys, and nests no transaction.
+// It never blocks: the command joins a batch, and caller is answered later. account is that of the client's connection.
 func (p *Path) Start(pace batch.Pace, account *memory.Account, command state.Command, caller Caller) {
 	w, err := write{command: command, caller: caller}, rpctypes.ErrGRPCRequestTooManyRequests
 	if p.admit(command) {

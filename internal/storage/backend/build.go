@@ -5,7 +5,7 @@ import "time"
 // buildBatch is how many bytes a Builder commits at a time.
 const buildBatch = 16 << 20
 
-// A Builder takes the place of steps 1 and 2 of a swap, for a file that is written here from its
+// A Builder takes the place of a swap's send and stage, for a file that is written here from its
 // entries. It ends with Finish or Discard, before the Handle is closed. No error of its harms the live file.
 type Builder struct {
 	// Batch reads and writes the new file. It is never published.
