@@ -97,7 +97,8 @@ func (a *Account) tryWithin(n, size int64) bool {
 	if !fair(a.held.Load()+n, size-a.pool.Used()-n) {
 		return false
 	}
-	if fair(a.held.Add(n), size-a.pool.used.Add(n)) {
+	a.held.Add(n)
+	if used := a.pool.used.Add(n); fair(a.held.Load(), size-used) { // whoever adds last sees all of both
 		return true
 	}
 	a.Add(-n) // another came first

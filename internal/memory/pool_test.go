@@ -3,6 +3,8 @@ package memory
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,4 +133,27 @@ func TestBuiltRepliesStepAsideUpToABound(t *testing.T) {
 	if !claims[3].TryGrow(LargestClaim()) || pool.Used() != 0 {
 		t.Error("their memory has not come back")
 	}
+}
+
+func TestTwoChargesAtOnceDoNotPassAnAccountsShare(t *testing.T) {
+	const size, each = 1 << 20, 300 << 10 // each fits beside the other in the account, or in the pool, but not in both
+	account := NewPool(size).NewAccount()
+	var holders atomic.Int32
+	var all sync.WaitGroup
+	for range 2 {
+		all.Go(func() {
+			for range 200_000 {
+				if !account.Try(each) {
+					continue
+				}
+				if holders.Add(1) > 1 {
+					t.Error("both were taken")
+					return
+				}
+				holders.Add(-1)
+				account.Add(-each)
+			}
+		})
+	}
+	all.Wait()
 }
