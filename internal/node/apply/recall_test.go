@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -30,7 +31,7 @@ func writeThatReads(r *rand.Rand, depth int) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}
 }
 
-// A trial has a leader's machine and a witness's apply the same entries.
+// A trial has a leader's machine and a witness's apply the same entries. It needs a bubble, since replies are kept only for a time.
 type trial struct {
 	*testing.T
 	leader, witness *machine
@@ -120,51 +121,59 @@ func (t *trial) expectRecalled() {
 }
 
 func TestAnyReplicaGivesTheLeadersReplyAfterLaterWrites(t *testing.T) {
-	trial := newTrial(t)
-	trial.writeMany()
-	trial.expectRecalled()
+	synctest.Test(t, func(t *testing.T) {
+		trial := newTrial(t)
+		trial.writeMany()
+		trial.expectRecalled()
+	})
 }
 
 func TestACompactionTakesNoRecentReplyAway(t *testing.T) {
-	trial := newTrial(t)
-	trial.writeMany()
-	w := trial.witness
-	w.apply(w.entry(&pb.CompactionRequest{Revision: w.mark().Revision}).Command, nil)
-	check(t, w.backend.AwaitSwept(t.Context(), w.mark().Revision))
-	trial.expectRecalled()
+	synctest.Test(t, func(t *testing.T) {
+		trial := newTrial(t)
+		trial.writeMany()
+		w := trial.witness
+		w.apply(w.entry(&pb.CompactionRequest{Revision: w.mark().Revision}).Command, nil)
+		check(t, w.backend.AwaitSwept(t.Context(), w.mark().Revision))
+		trial.expectRecalled()
+	})
 }
 
 func TestRepliesAreReadAlikeOnBothSidesOfASweptFloor(t *testing.T) {
-	trial := newTrial(t)
-	trial.writeMany()
-	w := trial.witness
-	for floor := int64(2); floor < w.mark().Revision; floor += 97 {
-		w.apply(w.entry(&pb.CompactionRequest{Revision: floor}).Command, nil)
-		check(t, w.backend.AwaitSwept(t.Context(), floor))
-		trial.expectRecalled()
-	}
+	synctest.Test(t, func(t *testing.T) {
+		trial := newTrial(t)
+		trial.writeMany()
+		w := trial.witness
+		for floor := int64(2); floor < w.mark().Revision; floor += 97 {
+			w.apply(w.entry(&pb.CompactionRequest{Revision: floor}).Command, nil)
+			check(t, w.backend.AwaitSwept(t.Context(), floor))
+			trial.expectRecalled()
+		}
+	})
 }
 
 // A deletion hides its changes until its last step, and an expiry shows them from its first.
 func TestRepliesAreReadAlikeAtEveryStepOfALaterJob(t *testing.T) {
-	trial := newTrial(t)
-	trial.writeMany()
-	w := trial.witness
-	const lease = 7
-	w.apply(w.entry(&pb.LeaseGrantRequest{ID: lease, TTL: 60}).Command, nil)
-	expiry := state.Expire([]state.LeaseStamp{{ID: lease, Renewed: w.Applied()}})
-	for _, job := range []state.Command{w.entry(&pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}).Command, expiry} {
-		for i := range 10 {
-			w.apply(w.entry(&pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: lease}).Command, nil)
+	synctest.Test(t, func(t *testing.T) {
+		trial := newTrial(t)
+		trial.writeMany()
+		w := trial.witness
+		const lease = 7
+		w.apply(w.entry(&pb.LeaseGrantRequest{ID: lease, TTL: 60}).Command, nil)
+		expiry := state.Expire([]state.LeaseStamp{{ID: lease, Renewed: w.Applied()}})
+		for _, job := range []state.Command{w.entry(&pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}).Command, expiry} {
+			for i := range 10 {
+				w.apply(w.entry(&pb.PutRequest{Key: fmt.Append(nil, "k", i), Lease: lease}).Command, nil)
+			}
+			steps := 0
+			for w.apply(job.AsJob(), nil); w.step(); steps++ {
+				trial.expectRecalled()
+			}
+			if steps < 10 {
+				t.Fatalf("the job took %d steps", steps)
+			}
 		}
-		steps := 0
-		for w.apply(job.AsJob(), nil); w.step(); steps++ {
-			trial.expectRecalled()
-		}
-		if steps < 10 {
-			t.Fatalf("the job took %d steps", steps)
-		}
-	}
+	})
 }
 
 func TestASenderWhoseFileSkipsTheEndOfItsJobLearnsTheOutcomeFromAPeer(t *testing.T) {
