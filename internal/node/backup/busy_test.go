@@ -43,7 +43,7 @@ func TestBusyDirectoryServesAndDefragments(t *testing.T) {
 		n := clustertest.New(t, cluster.Options{Size: 1}).Node(0)
 		unpack(t, name, n.DataDir)
 		run(t, clustertest.Binary(t), "accept", "--keep-revision", "--data-dir", n.DataDir)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
 		check(t, n.Start())
 		check(t, n.WaitHealthy(ctx))

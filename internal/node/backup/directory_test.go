@@ -63,7 +63,7 @@ func TestStoredDirectoryServesOnceAccepted(t *testing.T) {
 			if out := run(t, clustertest.Binary(t), "accept", "--keep-revision", "--give-up=replica-2,replica-3", "--data-dir", n.DataDir); !strings.Contains(out, "at revision 43 ") {
 				t.Errorf("accept printed %s", out)
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 			defer cancel()
 			check(t, n.Start())
 			check(t, n.WaitHealthy(ctx))

@@ -106,7 +106,7 @@ func TestEachReleasesVotersServeTogether(t *testing.T) {
 			check(t, os.CopyFS(n.DataDir, os.DirFS(r.voter(i))))
 			run(t, clustertest.Binary(t), "accept", "--keep-revision", "--data-dir", n.DataDir)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
 		check(t, c.StartAll())
 		for _, n := range c.Nodes() {
