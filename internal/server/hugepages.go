@@ -22,7 +22,7 @@ const (
 )
 
 // useHugePages merges a busy replica's memory into huge pages until ctx ends, where the kernel
-// gives them only on request. That spares most walks of the page tables: see journal/huge-pages.md.
+// gives them only on request. That spares most walks of the page tables: see journal/decisions/load/huge-pages.md.
 func useHugePages(ctx context.Context) {
 	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
 		return

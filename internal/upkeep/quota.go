@@ -21,7 +21,7 @@ import (
 // Past shedPercent, each time that the file grows into one of roomSteps parts of
 // the room left, the oldest shedShare of the revisions is compacted. If history
 // was the cause, the file stops growing. If live data was, what stays is still
-// the writes that would fill a quarter of the room: journal/history-and-quota.md.
+// the writes that would fill a quarter of the room: journal/decisions/storage/history-and-quota.md.
 // A step frees no more than the file has over shedPercent, so a retention that fits below that stays whole.
 const (
 	shedPercent = 70

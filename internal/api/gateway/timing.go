@@ -18,7 +18,7 @@ const (
 // For pace.go.
 const (
 	// startTime is how long a call counts as starting. One that lasts longer is waiting, and not computing.
-	// At ten times this, writes that wait for the disk hold every start (journal/gateway.md).
+	// At ten times this, writes that wait for the disk hold every start (journal/decisions/api/gateway.md).
 	startTime = 500 * time.Microsecond
 	// longestWait for a start is that of other calls in a burst.
 	longestWait = time.Second

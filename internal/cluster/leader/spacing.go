@@ -11,7 +11,7 @@ import (
 // a light load, and so many milliseconds at a heavy one. A request waits half as long on average.
 // behindOwn is the leader's while its last batch is being committed, and ends with that commit.
 //
-// journal/write-waits.md and one-sync.md have what other spacings cost.
+// journal/decisions/writes/write-waits.md and one-sync.md have what other spacings cost.
 type lingers struct{ onLeader, behindOwn, elsewhere time.Duration }
 
 // WriteSpacing lets commits pace the batches that the leader proposes, since each costs

@@ -15,6 +15,7 @@ var (
 	link        = regexp.MustCompile(`\]\(([^):\s]+)\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
+	journalPath = regexp.MustCompile(`journal/[\w/-]+\.md`)
 )
 
 func filesUnder(t *testing.T, ext string, dirs ...string) (files []string) {
@@ -61,6 +62,17 @@ func TestEveryRelativeLinkResolves(t *testing.T) {
 				t.Errorf("%s links to %s, which does not exist", page, match[1])
 			} else if anchor != "" && path.Ext(target) == ".md" && !anchors(read(t, target))[anchor] {
 				t.Errorf("%s links to %s, and that page has no such heading", page, match[1])
+			}
+		}
+	}
+}
+
+func TestEveryJournalEntryNamedInCodeExists(t *testing.T) {
+	t.Parallel()
+	for _, file := range filesUnder(t, ".go", "cmd", "examples", "internal") {
+		for _, entry := range journalPath.FindAllString(read(t, file), -1) {
+			if _, err := fs.Stat(project, entry); err != nil {
+				t.Errorf("%s names %s, which does not exist", file, entry)
 			}
 		}
 	}

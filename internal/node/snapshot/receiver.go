@@ -22,7 +22,7 @@ import (
 type ReceiverOptions struct {
 	Backend *backend.Handle
 	// WholeFiles takes nothing from the old file. It is off because that only costs bytes and time. Turn it on to
-	// measure the worst case, or to make a transfer last; see journal/sending-the-difference.md.
+	// measure the worst case, or to make a transfer last; see journal/decisions/swap/sending-the-difference.md.
 	WholeFiles bool
 	Logger     *slog.Logger
 	Metrics    prometheus.Registerer

@@ -8,7 +8,7 @@ import (
 
 // A sync of a log is three to five requests, one after the other, and each waits for all that the disk has queued.
 // So large writes go in pieces, two at a time, and the pieces shrink while they find a queue. That needs no word
-// from the logs, which may be other processes'. See journal/sharing-the-disk.md.
+// from the logs, which may be other processes'. See journal/decisions/storage/sharing-the-disk.md.
 const (
 	// smallestPiece is what cloud volumes count as one request.
 	smallestPiece, largestPiece = 256 << 10, 2 << 20

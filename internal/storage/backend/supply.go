@@ -6,7 +6,7 @@ import "time"
 const supplySteps = 16
 
 // A pageSupply notices that memory for a staged file is hard to come by. The kernel then has to take it from other files,
-// or a virtual machine has to get it from its host, which can make writing ten times slower: journal/a-large-swap.md.
+// or a virtual machine has to get it from its host, which can make writing ten times slower: journal/decisions/swap/a-large-swap.md.
 type pageSupply struct {
 	short       bool // which stays set, since the remedy hides the signs
 	steps, slow int

@@ -3,7 +3,7 @@ package raftlog
 import "github.com/swapline/swapline/internal/compress"
 
 // Frames are large when the load is heavy or the disk is slow, which is when bytes count. So only those are
-// compressed, with S2: it halves configuration text at 700 MB/s. See journal/sharing-the-disk.md.
+// compressed, with S2: it halves configuration text at 700 MB/s. See journal/decisions/storage/sharing-the-disk.md.
 const (
 	leastCompressed = 16 << 10
 	// mostCompressed bounds the memory for one frame.

@@ -1,0 +1,12 @@
+# Client libraries
+
+**What these bugs share.** etcd's clients differ in what they retry, and in how they take a refusal. An answer that suits one makes another loop, repeat a write or stay put.
+
+**What answers them today.** The server recognises Go's and Node's clients and answers each in its own way. Some cases remain open. See [clients](../../../docs/operate/clients.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
+| [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
+| [node-refusal-livelock](node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever | fixed |
+| [node-repeats-a-write-whose-reply-is-dropped](node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped | open in part |

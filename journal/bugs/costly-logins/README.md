@@ -1,0 +1,12 @@
+# Costly logins
+
+**What these bugs share.** A login costs a bcrypt hash, and etcd's Go client logs in before each stream. A fleet that reconnected queued for longer than its leases lasted.
+
+**What answers them today.** A token [proves its password](leases-end-while-logins-queue.md), so a repeated login needs no hash. Leases [do not expire while holders of older tokens queue](../../decisions/writes/proposing-steps.md#logins-that-queue).
+
+| Entry | About | Status |
+|---|---|---|
+| [fleet-queues-at-first-restart-after-upgrade](fleet-queues-at-first-restart-after-upgrade.md) | A fleet with passwords queued for bcrypt at the first restart after an upgrade | open |
+| [holders-of-one-password-each-hash-it](holders-of-one-password-each-hash-it.md) | Holders of one password each had it hashed, and lost leases in an upgrade | fixed |
+| [leases-end-while-logins-queue](leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in | open in part |
+| [wrong-passwords-lock-out-valid-clients](wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in | fixed |

@@ -1,0 +1,18 @@
+# Counting space
+
+**What these bugs share.** The quota and the cleaner acted on a count of bytes that left something out: buffered changes, pinned states, holes, or history that was yet to be swept.
+
+**What answers them today.** The quota [gives up the oldest history](../../decisions/storage/history-and-quota.md) and [drains its buffers](overwriting-keys-raises-space-alarm.md) before it raises the alarm. The cleaner [counts a merge only once it is synced](cleaner-takes-late-enospc-for-its-own.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [cleaner-on-a-crowded-disk](cleaner-on-a-crowded-disk.md) | On a crowded disk the cleaner could take the last room, and a failed defragmentation went on | fixed |
+| [cleaner-takes-late-enospc-for-its-own](cleaner-takes-late-enospc-for-its-own.md) | The cleaner committed a write that a full disk had dropped | fixed |
+| [defrag-leaves-a-purged-value](defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value | fixed |
+| [file-does-not-shrink-behind-large-value](file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking | fixed |
+| [long-keys-overrun-the-quota](long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm | fixed |
+| [overwriting-keys-raises-space-alarm](overwriting-keys-raises-space-alarm.md) | Overwrites of the same size raised the space alarm | fixed |
+| [quota-counts-while-a-cold-file-fills](quota-counts-while-a-cold-file-fills.md) | The quota counted history while a cold file filled | fixed |
+| [quota-rule-loses-retention-after-a-restart](quota-rule-loses-retention-after-a-restart.md) | A quota by the manual's rule does not keep the whole retention | fixed |
+| [space-alarm-stays-after-deleting-everything](space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use | fixed |
+| [space-alarm-stays-on-an-empty-store](space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted | fixed |

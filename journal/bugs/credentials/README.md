@@ -1,0 +1,20 @@
+# Certificates and credentials
+
+**What these bugs share.** Certificates, chains and revocation lists have more valid forms than the code expected, and what it did not understand it often passed over. Two entries are about credentials that were kept where they were not needed.
+
+**What answers them today.** No one mechanism answers these. Each form is now read or refused, and the peer port has [its own rule for issuers](retired-client-authority-opens-peer-port.md). See [security](../../../docs/operate/security.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [binary-list-after-pem-skipped](binary-list-after-pem-skipped.md) | A revocation list in DER form after one in PEM was skipped | fixed |
+| [connections-keep-old-revocation-lists](connections-keep-old-revocation-lists.md) | Open connections kept every replaced revocation list in memory | fixed |
+| [cut-chain-replaces-a-good-one](cut-chain-replaces-a-good-one.md) | A chain that was cut short replaced the good one | fixed |
+| [expired-server-certificate](expired-server-certificate.md) | `serve --check` passed an expired certificate | fixed |
+| [indirect-revocation-list-ignored](indirect-revocation-list-ignored.md) | An indirect revocation list revoked nothing | fixed |
+| [issuer-under-both-roots-opens-peer-port](issuer-under-both-roots-opens-peer-port.md) | An issuer that both roots had signed made its clients peers | fixed |
+| [large-revocation-list-is-late](large-revocation-list-is-late.md) | A revocation in a large list took over 2 s | fixed |
+| [live-tokens-in-the-log](live-tokens-in-the-log.md) | Every data directory held root's token | fixed |
+| [retired-client-authority-opens-peer-port](retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' | fixed |
+| [revocation-list-spells-its-issuer-otherwise](revocation-list-spells-its-issuer-otherwise.md) | A revoked certificate got in if the list spelled its issuer otherwise | fixed |
+| [tls-settings-with-no-effect-pass](tls-settings-with-no-effect-pass.md) | TLS versions and suites with no effect passed the check | fixed |
+| [version-1-revocation-list-refused](version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded | fixed |

@@ -1,0 +1,22 @@
+# Replicas that are cut off
+
+**What these bugs share.** A replica that loses its leader or upstream has under a second to find another way, or to move its clients. Many separate checks and retry loops decided that, some too late and some too soon.
+
+**What answers them today.** Every call has [one route and one verdict](../../decisions/failover/one-route-one-verdict.md), and a keep-alive goes by [its holder's deadline](../../decisions/leases/short-lease-budget.md). A read replica [leaves a silent upstream early](../../decisions/topologies/busy-and-frozen-upstreams.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [busy-read-replica-keeps-a-cut-off-upstream](busy-read-replica-keeps-a-cut-off-upstream.md) | A busy read replica kept an upstream that was cut off | fixed |
+| [busy-read-replica-keeps-a-dead-upstream](busy-read-replica-keeps-a-dead-upstream.md) | A busy read replica kept a dead upstream | fixed |
+| [busy-read-replica-keeps-a-silent-upstream](busy-read-replica-keeps-a-silent-upstream.md) | A busy read replica kept a silent upstream | fixed |
+| [client-that-is-sent-away-waits-for-reads](client-that-is-sent-away-waits-for-reads.md) | A client that is sent away from its only endpoint waits for reads | fixed |
+| [client-with-password-stays-at-cut-off-endpoint](client-with-password-stays-at-cut-off-endpoint.md) | A client with a password never left the cut-off one of two endpoints | fixed |
+| [cut-off-replica-ends-streams-too-soon](cut-off-replica-ends-streams-too-soon.md) | A cut-off replica ended streams sooner than promised | fixed |
+| [leader-cut-off-as-it-is-elected](leader-cut-off-as-it-is-elected.md) | A voter that was cut off just after an election kept its lease holders for 2 s | fixed |
+| [longer-path-passes-for-a-cut](longer-path-passes-for-a-cut.md) | A path that had just grown longer passed for a cut | fixed |
+| [new-watch-hangs-without-a-read-index](new-watch-hangs-without-a-read-index.md) | A new watch hung at a replica that borrowed events but got no read index | fixed |
+| [sending-away-delays-others-behind-a-proxy](sending-away-delays-others-behind-a-proxy.md) | Sending a client away delayed others behind a proxy | fixed |
+| [short-lease-lost-behind-cut-off-endpoint](short-lease-lost-behind-cut-off-endpoint.md) | A short lease was lost behind a cut-off endpoint | replaced |
+| [short-lease-lost-with-the-link-to-the-leader](short-lease-lost-with-the-link-to-the-leader.md) | A short lease was lost with its endpoint's link to the leader | replaced |
+| [voter-that-loses-only-its-leader-keeps-clients](voter-that-loses-only-its-leader-keeps-clients.md) | A voter that had lost only its leader kept its lease holders | fixed |
+| [waiting-replica-takes-itself-for-cut-off](waiting-replica-takes-itself-for-cut-off.md) | A replica that was only waiting took itself for cut off | fixed |

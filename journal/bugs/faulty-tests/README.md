@@ -1,0 +1,12 @@
+# Faulty tests
+
+**What these bugs share.** The fault was in a test or a checker. It checked less than it claimed, or failed on a sound store.
+
+**What answers them today.** The [simulator](../../decisions/development/simulator.md) runs on a virtual clock, and planted bugs show that its checks fire. Changes to fault tests get [a separate, model-made check](../../reviews/test-changes.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [freezes-were-never-judged](freezes-were-never-judged.md) | No test judged a freeze, and other fault tests checked less than they claimed | fixed |
+| [python-test-mixes-its-lines](python-test-mixes-its-lines.md) | The Python test of lost rights failed now and then | fixed |
+| [recorder-takes-its-certificate-for-no-credential](recorder-takes-its-certificate-for-no-credential.md) | The recorder reported answers without a credential on a sound cluster | fixed |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Three tests that failed now and then | fixed |

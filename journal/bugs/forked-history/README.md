@@ -1,0 +1,29 @@
+# Forked history
+
+**What these bugs share.** Raft names an entry by its index and term, and trusts a disk to remember. A reverted, cloned or restored disk breaks that trust, and can give old names to new entries or revisions. Each early guard compared histories in its own way.
+
+**What answers them today.** A restarted voter [proves its disk](../../decisions/membership/proving-a-disk.md). [Epochs](../../decisions/membership/epochs.md) give one comparison of histories, and [digests](../../decisions/membership/entry-digests.md) expose a fork within an epoch. A restore takes [its first revision from the clock](../../decisions/operations/unsafe-defaults.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [clone-with-memory-keeps-its-id](clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original | fixed |
+| [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
+| [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
+| [paused-read-replica-answers-after-a-rollback](paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes | fixed |
+| [read-replica-answers-just-after-a-rollback](read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback | fixed |
+| [read-replica-outlives-a-rollback](read-replica-outlives-a-rollback.md) | A read replica went on with writes that the voters had lost | replaced |
+| [read-replica-slips-past-the-comparison-of-terms](read-replica-slips-past-the-comparison-of-terms.md) | A read replica with lost writes got past the comparison of terms | replaced |
+| [read-replica-still-applying-lost-writes](read-replica-still-applying-lost-writes.md) | A read replica that was still applying lost writes passed the comparison of terms | fixed |
+| [removed-voters-depose-the-last-one](removed-voters-depose-the-last-one.md) | Removed voters that were reverted together deposed the last one | replaced |
+| [replaced-first-voter-serves-for-good](replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced | fixed |
+| [replica-ahead-of-its-upstream-mixes-histories](replica-ahead-of-its-upstream-mixes-histories.md) | A read replica that was ahead of its upstream could be fed another history | fixed |
+| [resume-outlasts-its-election](resume-outlasts-its-election.md) | One `swapline resume` covered a second reboot | fixed |
+| [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open in part |
+| [reverted-first-voter-outgrows-its-peers](reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered | replaced |
+| [reverted-first-voter-serves-alone](reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called | fixed |
+| [reverted-volume-forgets-writes](reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write | replaced |
+| [reverts-that-went-unexposed](reverts-that-went-unexposed.md) | Two reverts that went unexposed | fixed |
+| [revisions-repeat-after-a-start-in-the-future](revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future | open in part |
+| [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open in part |
+| [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
+| [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |

@@ -1,0 +1,22 @@
+# The memory budget
+
+**What these bugs share.** Memory that a client could make a replica hold was charged to nobody, or to an account that other clients shared. So memory grew without bound, or the wrong client was refused.
+
+**What answers them today.** [One budget](../../decisions/load/one-budget.md) charges memory to its connection. Watchers [share chunks of events](../../decisions/watches/watchers-at-scale.md), and a write's reply is [read from a pinned view](../../decisions/writes/jobs.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [applied-write-passes-for-refused](applied-write-passes-for-refused.md) | An applied write could get the code of a refused one | replaced |
+| [crowd-reads-its-own-tails](crowd-reads-its-own-tails.md) | Watchers that got a large revision together stopped sharing it | open in part |
+| [forwarded-lists-escape-the-budget](forwarded-lists-escape-the-budget.md) | A lagging replica took in sorted lists that it had no room for | fixed |
+| [full-disk-read-replica-memory](full-disk-read-replica-memory.md) | A read replica with a full disk kept every write in memory | fixed |
+| [huge-revision-memory](huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy | fixed |
+| [idle-watch-with-long-metadata-is-cut](idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled | fixed |
+| [large-writes-get-small-ones-refused](large-writes-get-small-ones-refused.md) | A flood of large writes got small ones refused | open in part |
+| [leaked-watchers-escape-the-budget](leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit | fixed |
+| [listing-again-doubles-memory](listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again | open in part |
+| [reply-dropped-for-a-larger-one](reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one | replaced |
+| [slow-reader-cut-by-others-large-reads](slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third | fixed |
+| [slow-sorted-list-refuses-all-others](slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused | fixed |
+| [unread-keepalive-replies](unread-keepalive-replies.md) | Keep-alives whose answers were not read escaped the memory budget | fixed |
+| [unread-watch-replies-escape-the-budget](unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged | fixed |

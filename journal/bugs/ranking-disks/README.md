@@ -1,0 +1,16 @@
+# Ranking disks
+
+**What these bugs share.** After a lost majority, `swapline accept` must go on from the disk with every surviving write. It ranked only the disks that it happened to see, by a rule of raft that holds only among a majority with one history.
+
+**What answers them today.** The chosen disk must [cover every other](accept-prefers-an-uncommitted-term.md), and forked disks are not ranked. The recovery [waits for every listed member and read replica](../../decisions/membership/waiting-for-absentees.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [accept-ignores-a-read-replica-that-is-ahead](accept-ignores-a-read-replica-that-is-ahead.md) | `accept` goes on without writes that a read replica has | open in part |
+| [accept-picks-a-side-of-a-rollback-in-one-directory](accept-picks-a-side-of-a-rollback-in-one-directory.md) | `accept` picked a side of a rollback within one directory | fixed |
+| [accept-picks-a-side-of-a-rollback](accept-picks-a-side-of-a-rollback.md) | `accept` picked a side of a rollback | fixed |
+| [accept-prefers-an-uncommitted-term](accept-prefers-an-uncommitted-term.md) | `accept` preferred a later term to a committed write | fixed |
+| [accept-ranks-disks-that-were-in-dispute](accept-ranks-disks-that-were-in-dispute.md) | `accept` let the wrong side of a dispute win | fixed |
+| [accept-takes-the-older-copy](accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory | fixed |
+| [accepted-founder-ignores-newer-disks](accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks | replaced |
+| [accepted-read-replica-does-not-call](accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes | fixed |

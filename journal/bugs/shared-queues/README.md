@@ -1,0 +1,14 @@
+# Shared queues
+
+**What these bugs share.** A small request waited behind other clients' work in a socket, a read round or a queue, often where no deadline counted the wait.
+
+**What answers them today.** [One admission table](../../decisions/load/one-admission-table.md) decides by class and age who waits and who is refused. [Small lists](../../decisions/reads/small-lists.md) take no turns.
+
+| Entry | About | Status |
+|---|---|---|
+| [crowd-cuts-short-a-downstreams-reads](crowd-cuts-short-a-downstreams-reads.md) | A crowd at a voter had its read replicas refuse reads early | fixed |
+| [crowd-waits-over-500ms](crowd-waits-over-500ms.md) | A crowd's reads wait over 500 ms in a swap | open in part |
+| [large-value-waits-over-500ms](large-value-waits-over-500ms.md) | A read of one large value waited 3 s | fixed |
+| [probes-at-the-connection-limit](probes-at-the-connection-limit.md) | A full client port silenced the metrics port | fixed |
+| [request-waits-for-another-client](request-waits-for-another-client.md) | A request was left unread until another client sent something | fixed |
+| [slow-lists-hold-every-turn](slow-lists-hold-every-turn.md) | Slow lists held every turn of a lagging replica | fixed |

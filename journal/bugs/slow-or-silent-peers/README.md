@@ -1,0 +1,18 @@
+# Slow or silent peers
+
+**What these bugs share.** A fixed time limit cannot tell a slow peer from a silent one. Forwarded reads waited too long for a dead peer, or gave up a live one that held their only pinned state. One entry is about a slow peer in an election.
+
+**What answers them today.** A forwarded list is [limited by the peer's silence](silent-peer-delays-a-list.md), and [a second peer is asked](../../decisions/reads/small-lists.md#halting-peers) beside a halting one. [Failover](../../decisions/failover/failover.md) covers elections.
+
+| Entry | About | Status |
+|---|---|---|
+| [cancelled-piece-loses-a-second-release-pin](cancelled-piece-loses-a-second-release-pin.md) | A scan lost its pin when a peer of the second release halted | replaced |
+| [distant-peer-taken-for-silent](distant-peer-taken-for-silent.md) | A distant peer that was slow to list was taken for silent | fixed |
+| [finished-scan-keeps-its-pin](finished-scan-keeps-its-pin.md) | A finished scan of the second release kept its pin at a newer peer | fixed |
+| [forwarded-scan-ignores-own-file](forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file | fixed |
+| [forwarded-scan-lost-in-a-short-cut](forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted | fixed |
+| [halting-followers-refuse-every-sorted-list](halting-followers-refuse-every-sorted-list.md) | Followers that kept halting had every sorted list refused | fixed |
+| [large-transaction-taken-for-small](large-transaction-taken-for-small.md) | A large transaction of single keys is forwarded as a small read | fixed |
+| [relayed-scan-ends-when-a-peer-halts](relayed-scan-ends-when-a-peer-halts.md) | A relayed scan ended when a peer halted | fixed |
+| [silent-peer-delays-a-list](silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list | open in part |
+| [slow-candidate-holds-up-the-election](slow-candidate-holds-up-the-election.md) | A candidate with a slow disk held up the election | fixed |

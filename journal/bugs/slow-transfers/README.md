@@ -1,0 +1,13 @@
+# Slow transfers
+
+**What these bugs share.** A transfer needs a pinned file, a held log and a place at its donor. Each had its own lifetime, so a slow transfer lost one of them, or kept others waiting.
+
+**What answers them today.** [Transfers resume](../../decisions/swap/resuming-transfers.md), and the log is [held by the size of the file](../../decisions/swap/a-swap-that-ends.md) for [as long as the transfer could go on](log-hold-lapses-before-its-transfer.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [backup-expires-a-transfer](backup-expires-a-transfer.md) | A slow backup ended a transfer | fixed |
+| [hung-read-replica-blocks-all-others](hung-read-replica-blocks-all-others.md) | Read replicas that hung in a transfer kept new ones from starting | fixed |
+| [log-hold-lapses-before-its-transfer](log-hold-lapses-before-its-transfer.md) | The log's hold lapses while its transfer can still go on | fixed |
+| [read-replica-transfer-starts-over](read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break | fixed |
+| [read-replica-waiting-for-a-file-serves-nothing](read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing | fixed |

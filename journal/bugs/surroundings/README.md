@@ -1,0 +1,22 @@
+# The process's surroundings
+
+**What these bugs share.** The code, the alerts or the manual assumed something about the process's surroundings: that a log is read, that a directory is no link or mount point, or that a closed port is free.
+
+**What answers them today.** Each has its own fix. The shared ones are [a log writer that waits for no reader](log-reader-stalls.md) and [a lock on the directory itself](second-process-without-the-lock-file.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [accept-fails-on-a-mounted-log](accept-fails-on-a-mounted-log.md) | `accept` failed if the log's folder was a mount point | fixed |
+| [copied-file-lacks-the-log](copied-file-lacks-the-log.md) | The manual's copy of a leaderless replica lacked its last writes | fixed |
+| [errors-name-a-temporary-file](errors-name-a-temporary-file.md) | Disk errors named a temporary file that was gone | fixed |
+| [failed-replica-waits-for-its-log](failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log | fixed |
+| [few-descriptors-raise-no-alert](few-descriptors-raise-no-alert.md) | Under a low open-file limit, clients were refused with no alert | fixed |
+| [host-stops-with-its-log](host-stops-with-its-log.md) | `swapline host` stopped with the reader of its log | fixed |
+| [kept-read-replica-disk-cannot-be-saved](kept-read-replica-disk-cannot-be-saved.md) | The manual's way to a kept disk's data failed for a read replica | fixed |
+| [log-reader-stalls](log-reader-stalls.md) | A replica froze when nothing read its log | fixed |
+| [manual-copies-a-link-to-the-data-directory](manual-copies-a-link-to-the-data-directory.md) | The manual's copy of a data directory could be the directory itself | fixed |
+| [numbers-in-settings](numbers-in-settings.md) | `01000` was read as 512, and a token TTL of zero as an hour | fixed |
+| [rejoining-replica-finds-its-own-port-taken](rejoining-replica-finds-its-own-port-taken.md) | A replica that rejoined found its own client port taken | fixed |
+| [second-process-without-the-lock-file](second-process-without-the-lock-file.md) | A second process got onto a data directory whose lock file was gone | fixed |
+| [sigterm-cuts-streamed-scans](sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms | fixed |
+| [stuck-transfer-raises-no-alert](stuck-transfer-raises-no-alert.md) | A replica with no room for its snapshot raised no alert | fixed |

@@ -1,0 +1,17 @@
+# Operations
+
+Settings, upgrades, backups, migration and the manual.
+
+| Entry | About | Status |
+|---|---|---|
+| [the-manual](the-manual.md) | Runbooks, a glossary and a generated index of tests, and which recoveries were run | current |
+| [configuration](configuration.md) | etcd's settings, with nothing ignored in silence, and the checks before a move | current |
+| [cluster-version](cluster-version.md) | Rolling upgrades, and making the first release say why it is kept out | replaced in part |
+| [upgrade-rule](upgrade-rule.md) | Running beside one release only, opening the data of all, and holding the version | current |
+| [backup-and-import](backup-and-import.md) | The backup format, and importing from etcd | current |
+| [going-back](going-back.md) | Exporting to etcd, from the state that a restore would build | current |
+| [archive](archive.md) | Continuous backup: closed files, eras, and telling a short copy from a whole one | current |
+| [revert](revert.md) | Undoing a bad write as a client; the times of revisions | current |
+| [live-migration](live-migration.md) | Following a running etcd, the fence and the cut; settable request limits | current |
+| [on-kubernetes](on-kubernetes.md) | Founding once under a StatefulSet, an image built without an engine, and what was not run | current |
+| [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port | current |

@@ -1,0 +1,20 @@
+# Storage
+
+The storage file, the raft log and the disk that they share.
+
+| Entry | About | Status |
+|---|---|---|
+| [extents](extents.md) | Replacing bbolt with a tree that writes each megabyte once. The entries on deferring, sparing and pacing describe the engine that it replaced | current |
+| [lookups](lookups.md) | A hash index for each cached page, and a cache that follows the load | current |
+| [parallel-flush](parallel-flush.md) | Cleaning beside the flusher, and trading room in the file for bytes written | current |
+| [deferring-scattered-changes](deferring-scattered-changes.md) | Writing a third of the index's pages, and the flush period | replaced |
+| [file-layout](file-layout.md) | Two layouts of keys and history, with the index in the file | current |
+| [sparing-sparse-leaves](sparing-sparse-leaves.md) | Compaction leaves garbage whose removal frees no page: half the disk writes, for a longer transfer | replaced |
+| [pacing-the-sweep](pacing-the-sweep.md) | Spreading compaction's scattered writes, a disk that stalls on them, and files that grew with each restart | replaced |
+| [pins-and-cold-files](pins-and-cold-files.md) | Bounding long readers, and surviving a file that is not in memory | replaced in part |
+| [believing-damage](believing-damage.md) | Lost writes, failed syncs and I/O errors: checking a file before it is used, and a scrub that adds up | replaced in part |
+| [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage | current |
+| [reusing-the-log](reusing-the-log.md) | Log files that are used again, `O_DIRECT`, and a start from summaries | current |
+| [one-sync](one-sync.md) | Why one sync for a batch loses no write, what paces batches, and raft's lock | current |
+| [sharing-the-disk](sharing-the-disk.md) | What syncs wait for in a swap; packed frames, and large writes that keep the queue short | current |
+| [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth | current |

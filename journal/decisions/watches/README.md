@@ -1,0 +1,13 @@
+# Watches
+
+Delivering events to many watchers, also at a lagging replica.
+
+| Entry | About | Status |
+|---|---|---|
+| [lagging-watchers](lagging-watchers.md) | Borrowing events from a peer, against moving them or waiting | current |
+| [the-return](the-return.md) | Making up a returning replica's missed events: the shelf, and a lender on several cores | current |
+| [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all | replaced in part |
+| [watch-groups](watch-groups.md) | Groups of like watchers, a few senders and turns for requests, in place of a sharded hub | current |
+| [gathering-late-watchers](gathering-late-watchers.md) | Why a return sometimes took 4 s: the order of passes, a pacer, compressed excerpts, and previews beside a hot key | current |
+| [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights | current |
+| [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines | current |

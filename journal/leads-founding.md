@@ -1,9 +1,0 @@
-# Leads on which cluster a disk joins
-
-Those that showed have their own files. These are the rest.
-
-| Lead | Outcome |
-|---|---|
-| A blank clone is matched by its claim alone | Not shown by itself: the test of [clones](bug-cloned-blank-disks-share-an-id.md) fails earlier on the released code. The match is mended, and the test covers a clone that heals |
-| Revisions repeat after a clock that was far ahead | Shown on the function that picks the revision, with no real clock changed. [Open](bug-revisions-repeat-after-quick-second-restore.md) |
-| A read replica finds no voter while all are updated and none is restarted, and its seeds are retired | Not tried. By reading, it ends when the first voter restarts at its new address |

@@ -1,0 +1,17 @@
+# Measurements
+
+Runs of whole builds. Each figure is for the build and the machine that its entry names. The current figures are in [the manual](../../docs/performance.md).
+
+| Entry | About | Status |
+|---|---|---|
+| [toward-250000](toward-250000.md) | The three fleets at full size, build by build, and what still gives way | current |
+| [fleets-on-separate-machines](fleets-on-separate-machines.md) | The three fleets on five voters in three zones, and on small read replicas | current |
+| [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults | current |
+| [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again | current |
+| [whose-delay](whose-delay.md) | Telling the load generator's delay from the servers' in a crowd, and what logins, TLS and overloads cost | current |
+| [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd | replaced |
+| [features-beside-the-third-release](features-beside-the-third-release.md) | The same after jobs and huge pages: two slowdowns mended, and what bounds the rest | current |
+| [beside-the-first-release](beside-the-first-release.md) | Every run of the reworked server beside the first release, etcd and ZooKeeper | replaced |
+| [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load | replaced |
+| [baseline](baseline.md) | The final code beside the baseline commit and etcd | replaced |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release | replaced |

@@ -1,0 +1,34 @@
+# Reviews
+
+Model-made reviews of the design, the code, the tests and the manual. The `leads-` entries have what was suspected, and did not show or was left.
+
+| Entry | About | Status |
+|---|---|---|
+| [breaking-identity](breaking-identity.md) | A model-run test of proofs, epochs and the store ID on real processes, and its five finds | current |
+| [breaking-jobs](breaking-jobs.md) | A model-run test of jobs and leases on real processes, and what the writes that wait for a job did to other calls | current |
+| [cancel-after-begin](cancel-after-begin.md) | Why one of gRPC's interop cases was replaced, and a check of that | current |
+| [contradictions](contradictions.md) | How each of 24 contradictions in the documents was settled | current |
+| [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands | current |
+| [first-use](first-use.md) | A model-made trial of the manual by a newcomer: what worked, what confused and what was mended | current |
+| [known-failures](known-failures.md) | 35 failures of similar systems, each with the test or the reason that rules it out | current |
+| [leads-access](leads-access.md) | Leads about access | current |
+| [leads-founding](leads-founding.md) | Leads on which cluster a disk joins | current |
+| [leads-leases](leads-leases.md) | Leads on leases and long commands | current |
+| [leads-revisions](leads-revisions.md) | Leads on the delivery of revisions | current |
+| [leads-storage](leads-storage.md) | Leads in storage that were left | current |
+| [leads-voters](leads-voters.md) | Leads on voters and their changes | current |
+| [lease-stream-promises](lease-stream-promises.md) | Whether the early move and the detour of keep-alive streams keep their promises | current |
+| [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults | current |
+| [review-of-changed-tests](review-of-changed-tests.md) | A model-made review of every changed test and gate: what was restored, and what was accepted | current |
+| [review-of-leases-and-writes](review-of-leases-and-writes.md) | A model-made review of stamps, the fate of writes and the code for upgrades | current |
+| [review-of-packing-and-pacing](review-of-packing-and-pacing.md) | A model-made review of packed frames, paced backlogs, previews and changed tests: three faults and a lost warning | current |
+| [review-of-rounds-replies-and-partial-replicas](review-of-rounds-replies-and-partial-replicas.md) | A model-made review of read rounds, rebuilt replies, quick elections and partial replicas: two small faults | current |
+| [review-of-the-applier](review-of-the-applier.md) | A model-made review of the applier, the overlay and the cleaner: a stall and a leak | current |
+| [review-of-the-archive-and-revert](review-of-the-archive-and-revert.md) | A model-made review of continuous backup and `swapline revert` | current |
+| [review-of-the-guard-and-migration](review-of-the-guard-and-migration.md) | A model-made review of the guard and the live migration | current |
+| [review-of-the-log](review-of-the-log.md) | A model-made review of one sync, reused files and the codec: two faults, and what one sync risks | current |
+| [review-of-the-standby-region](review-of-the-standby-region.md) | A model-made review: five faults, two unsteady tests, and the pause measured | current |
+| [review-of-the-swap](review-of-the-swap.md) | A model-made review of the difference, overtaking, zones and draining: three faults | current |
+| [review-of-watches-and-reads](review-of-watches-and-reads.md) | A model-made review of watch groups, the shelf and the read path | current |
+| [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness | current |
+| [test-changes](test-changes.md) | Each change to a fault test, checked for strictness | current |
