@@ -85,11 +85,11 @@ func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ e
 	}
 	term, _, end := c.inTerm(context.WithoutCancel(ctx)) // from here on, it does not matter if the operator's command dies
 	defer end()
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(term, order.MaxPause)
 	defer cancel()
-	began := time.Now()
 	err := c.takeOver(ctx, order)
-	if err != nil && ctx.Err() != nil && term.Err() == nil {
+	if err != nil && time.Since(began) >= order.MaxPause && term.Err() == nil { // etcd may notice the deadline before ctx does
 		err = fmt.Errorf("it took over %v, the --max-pause (%s)", order.MaxPause, plain(err))
 	}
 	if err != nil {
