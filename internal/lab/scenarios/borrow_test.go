@@ -24,7 +24,7 @@ func TestWatchesOnAFetchingReplicaFollowChangesOfRights(t *testing.T) {
 	root, ctx := f.as("root", leader), f.within(2*patience)
 	watches := map[string]clientv3.WatchChan{}
 	open := func(user string) {
-		watches[user] = f.as(user, f.behind).Watch(ctx, "k", clientv3.WithCreatedNotify())
+		watches[user] = readAhead(f.as(user, f.behind).Watch(ctx, "k", clientv3.WithCreatedNotify()))
 		if created := <-watches[user]; !created.Created || created.Err() != nil {
 			t.Fatalf("%s got %+v", user, created)
 		}
@@ -62,6 +62,18 @@ func TestWatchesOnAFetchingReplicaFollowChangesOfRights(t *testing.T) {
 	}
 	f.finish()
 	allHear("installed")
+}
+
+// readAhead takes a watch's responses as they come. Go's client drops a stream's last error if an earlier response lies unread for 250 ms.
+func readAhead(watch clientv3.WatchChan) clientv3.WatchChan {
+	ahead := make(chan clientv3.WatchResponse, 1000)
+	go func() {
+		defer close(ahead)
+		for response := range watch {
+			ahead <- response
+		}
+	}()
+	return ahead
 }
 
 func nextNews(watch clientv3.WatchChan) clientv3.WatchResponse {

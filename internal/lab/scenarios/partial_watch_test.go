@@ -118,7 +118,7 @@ func TestWatchesAtAPartialReplicaEndWithTheirRights(t *testing.T) {
 	for _, key := range []string{"k/in", "k/out"} {
 		put, err := root.Put(ctx, key, "allowed")
 		s.must(err)
-		watches[key] = logIn(partial, "guest").Watch(ctx, key, clientv3.WithRev(put.Header.Revision))
+		watches[key] = readAhead(logIn(partial, "guest").Watch(ctx, key, clientv3.WithRev(put.Header.Revision)))
 		s.expectEvents(watches[key], key+"=allowed<")
 	}
 	_, err := root.RoleRevokePermission(ctx, "guest", "k/", "k0")
@@ -145,7 +145,7 @@ func TestHugeRevisionOutsideAPartialReplicasPrefixesEndsOnlyTheStreamsThatWatchI
 	voter, partial := s.Node(0), s.startPartial("in/")
 	s.fill(voter, "big/", 40, 1<<20)
 	ctx, from := s.within(patience), clientv3.WithRev(s.put(voter, "other", "")+1)
-	big := s.goClient(partial).Watch(ctx, "big/", clientv3.WithPrefix(), clientv3.WithPrevKV(), from)
+	big := readAhead(s.goClient(partial).Watch(ctx, "big/", clientv3.WithPrefix(), clientv3.WithPrevKV(), from))
 	small := s.goClient(partial).Watch(ctx, "small", from)
 	_, err := s.goClient(voter).Delete(ctx, "big/", clientv3.WithPrefix())
 	s.must(err)
