@@ -117,8 +117,12 @@ func isAlarm(action pb.AlarmRequest_AlarmAction) func(string, []byte) bool {
 	}
 }
 
+func isCall(wanted string) func(string, []byte) bool {
+	return func(method string, _ []byte) bool { return method == wanted }
+}
+
 // triesFence matches one of a cut's last calls, if no client sends a transaction.
-func triesFence(method string, _ []byte) bool { return method == pb.KV_Txn_FullMethodName }
+var triesFence = isCall(pb.KV_Txn_FullMethodName)
 
 func (m *move) await(t *trap) {
 	m.t.Helper()
@@ -185,9 +189,13 @@ func TestACutThatFailsLiftsItsFence(t *testing.T) {
 	fence := between.hold(isAlarm(pb.AlarmRequest_ACTIVATE))
 	cut = m.startCut("5s")
 	m.await(fence)
+	// By either of these, the role might be copied in time.
+	listing, snapshot := between.hold(isCall(pb.Auth_RoleGet_FullMethodName)), between.hold(isCall(pb.Maintenance_Snapshot_FullMethodName))
 	m.ok(m.client(m.etcd).RoleAdd(m.ctx, "late"))
 	fence.release()
 	m.requireFailure(cut, "users or roles have just changed")
+	listing.release()
+	snapshot.release()
 	m.requireEtcdGoesOn()
 
 	cut, last := fenced("5s")
