@@ -47,7 +47,7 @@ These are the first survey's figures, on 20 cores of a quiet machine. Later work
 | Workload | Commit | Swapline | etcd | Ratio | Since |
 |---|---|---|---|---|---|
 | writes | 8e99852 | 3.93 s (3.87-4.04) | 6.87 s (6.73-9.28) | 1.7 | [write-latency](../decisions/writes/write-latency.md) |
-| watch-replay | afec0e1 | 762 ms (760-1,120) | 1.50 s (1.46-3.08) | 2.0 | [bugs-watch](../bugs/by-component/watch.md): it lost at size 10 |
+| watch-replay | afec0e1 | 762 ms (760-1,120) | 1.50 s (1.46-3.08) | 2.0 | [by-component/watch](../bugs/by-component/watch.md): it lost at size 10 |
 | watch-resume | 13092e8 | 482 ms (446-525) | 556 ms (505-575) | 1.2 | |
 | broadcast, p99 | 13092e8 | 74 ms (70-82) | 295 ms (279-369) | 4.0 | |
 | reconnect | 8e99852 | 1.03 s (1.00-1.03) | 1.70 s (1.67-1.89) | 1.7 | |
@@ -96,7 +96,7 @@ about a quarter of what is left. It was not built, since bbolt would no longer m
 
 We expected the second goroutine to be the gain. With small messages it gave nothing, and was dropped.
 
-**Large values, 1.0.** Part was the benchmark, which charged Swapline 115 ms ([bugs-benchmark](../bugs/by-component/benchmark.md)). The rest
+**Large values, 1.0.** Part was the benchmark, which charged Swapline 115 ms ([by-component/benchmark](../bugs/by-component/benchmark.md)). The rest
 is copying and fresh memory: five replicas together allocated about 37 MB for each value of 1 MB.
 
 | Attempt | Result |

@@ -8,7 +8,7 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [breaking-jobs](breaking-jobs.md) | A model-run test of jobs and leases on real processes, and what the writes that wait for a job did to other calls | current |
 | [cancel-after-begin](cancel-after-begin.md) | Why one of gRPC's interop cases was replaced, and a check of that | current |
 | [contradictions](contradictions.md) | How each of 24 contradictions in the documents was settled | current |
-| [design-review](design-review.md) | Four independent reviews of the design, its assumptions and the manual, and what stands | current |
+| [design-review](design-review.md) | Four model-made reviews of the design, its assumptions and the manual, and what stands | current |
 | [first-use](first-use.md) | A model-made trial of the manual by a newcomer: what worked, what confused and what was mended | current |
 | [known-failures](known-failures.md) | 35 failures of similar systems, each with the test or the reason that rules it out | current |
 | [leads-access](leads-access.md) | Leads about access | current |

@@ -8,7 +8,7 @@ Models made all four reviews. The [second](#the-second-review-at-e57814f), the [
 A model that had written none of the code read it for its design, and against bbolt 1.5.1, the gRPC protocol and etcd's Go
 client 3.7.4. It read the swap, `api`, `rpc`, `replica`, `consensus`, `follow`, `watch`, `lease`, `peer` and `backup` whole,
 parts of `state`, `raftlog` and `config`, and only searched `lab` for duplicates. The reading against raft is in
-[bugs-consensus.md](../bugs/by-component/consensus.md).
+[by-component/consensus.md](../bugs/by-component/consensus.md).
 
 The shape held. Imports point one way, and `.ci/imports` checks it. No file has 400 lines, and no function outside the tests
 has over 60. `deadcode` finds nothing unreachable from the binary, and no experiment's switch is left. `any` stands only in type
@@ -106,7 +106,7 @@ The manual's commands were run from a fresh clone on one machine, the long ones 
 under mutual TLS and authentication, a wiped disk, a replaced member, the three kinds of restore, both kinds of `accept`, and a move from
 etcd 3.7.4 with and without its revision. Those that need systemd or several machines were not run, nor the timed runs of
 `docs/performance.md` and `docs/scaling.md`, and of the test suites only samples. It also found
-[a false alarm in the recorder](../bugs/by-component/faults.md#in-the-test-rig), which is fixed.
+[a false alarm in the recorder](../bugs/by-component/faults.md#in-the-test-harness), which is fixed.
 
 ## The third review, at e860e9f
 

@@ -201,7 +201,7 @@ of a replica drew that server or `b9ed5fa` at random, and the recorder had `--st
 A rolling upgrade from `b9ed5fa` (seed 60200) had five voters, two read replicas, TLS and authentication. Each step was followed by a pause of 5 s and a
 kill of the leader. It had 137,098 writes and 8 installs, and its slowest read took 223 ms. It failed in the same way.
 
-**The rig's two changes.**
+**The harness's two changes.**
 
 - `9303226`: each compare-and-swap has a twin that only compares. It takes no random draw, so a seed keeps its other requests and its faults, with 9% more
   requests. On `ec4d12f`, seed 60010, 165 of 1,305 were stale, and the run failed as *linearizable*. With `--stale-compares` that server passed.
@@ -378,7 +378,7 @@ that was then written, a replica exited at each start and never healed, on `b9ed
 ## The second check
 
 On `e57814f` no write was lost and no answer was wrong. On separate machines every promise held. With eight processes
-on six shared cores, 22 reads missed the 500 ms limit, by up to 0.2 s. This check added the ballast's check to the rig.
+on six shared cores, 22 reads missed the 500 ms limit, by up to 0.2 s. This check added the ballast's check to the harness.
 
 ### The runs on separate machines
 
@@ -482,7 +482,7 @@ gaps in the tests, which [are closed](test-changes.md#changes-made-while-the-lar
 
 ## The first check
 
-### Two changes to the rig after failed runs
+### Two changes to the harness after failed runs
 
 **8331fdd, matching deletes of unknown outcome: as strict.** A delete still explains at most one revision, must have been
 sent before that revision was seen, and must make exactly its changes. Only the search differs: it now finds a

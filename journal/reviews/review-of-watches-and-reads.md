@@ -2,7 +2,7 @@
 
 **Status:** current as a record. The [known issues](../../docs/known-issues.md) say what is still open.
 
-This is a model-made review of the changes in [the-return](../decisions/watches/the-return.md), [watch-groups](../decisions/watches/watch-groups.md) and [where-reads-wait](../decisions/reads/where-reads-wait.md), at 9370245. The reviewer wrote none of them.
+This is a model-made review of the changes in [the-return](../decisions/watches/the-return.md), [watch-groups](../decisions/watches/watch-groups.md) and [where-reads-wait](../decisions/reads/where-reads-wait.md), at 9370245. The reviewing model wrote none of them.
 It read all of `internal/watch`, the event encoder, the watch service, and what had changed in `serve/read`, `serve/admit` and `rpc`. It found no gap, repeat, early progress or event after a revocation.
 
 ## What it found

@@ -4,7 +4,7 @@
 
 Jobs, epochs, the proof of a disk and the end of rolling upgrades from the first two releases replaced several mechanisms at once.
 Since `9055fe2`, 63 test names had gone, and about 130 files of tests and test rigs had changed. A model that wrote none of it read
-the whole difference beside the authors' reasons. It asked what [the earlier review](test-changes.md) did: could a wrong server pass
+the whole difference beside the reasons given for it. It asked what [the earlier review](test-changes.md) did: could a wrong server pass
 now that failed before?
 
 No limit, timing or seed of an older test had been changed to hide a fault. The losses were of two other kinds: a file was deleted with its
@@ -58,12 +58,12 @@ It is new, and three things in it were changed after a seed failed.
 |---|---|
 | Seeds with logins dropped *a replica does not freeze*, for a read that waited 558 ms | Too wide: it excused a freeze of any length in a third of the seeds. The wait has been mended, and the whole verdict is back |
 | `wrong-volume` runs only on sound links | It stands. To its peers, a copy that starts while the original is cut off is a moved volume, which they must take. `TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` now has that case |
-| On slow hardware one write in 16 is a job, and not one in 4 | It stands. That share is the rig's own exaggeration, and no promise is judged less |
+| On slow hardware one write in 16 is a job, and not one in 4 | It stands. That share is the harness's own exaggeration, and no promise is judged less |
 
 ## As strict
 
 The tables that moved to package `epoch` and to `join` have the same rows. The renewer's and the health monitor's tests have the same
-or exact times. The torture rig was split for the simulator with the same faults, weights and waits, and it gained lost counters,
+or exact times. The torture harness was split for the simulator with the same faults, weights and waits, and it gained lost counters,
 small jobs and more ways to lose a right. Tests that edited source text use package `trouble`, with the same hooks.
 The fleet's proxy starts lying only after the join, and each lie must still be caught by its own message.
 

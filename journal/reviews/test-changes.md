@@ -62,7 +62,7 @@ starve a replica. `swapline torture` keeps it.
 
 ## The last changes, checked a second time
 
-These had had no second reviewer. A model that had not written them checked each.
+These had had no second review. A model that had not written them checked each.
 
 | Change | Finding | Now |
 |---|---|---|
@@ -75,7 +75,7 @@ These had had no second reviewer. A model that had not written them checked each
 
 ## Changes made while the large swap was mended
 
-Every change to an existing test, to the rig or to CI after `80e89cc` was read by a model that had written none of them.
+Every change to an existing test, to the harness or to CI after `80e89cc` was read by a model that had written none of them.
 No limit, load or seed of a fault test was loosened, and no test was deleted.
 
 | Change | Finding | Now |
@@ -104,7 +104,7 @@ begins. "Compacted" is then allowed below that floor alone, and an answer from b
 
 ## Changes made while overload and a full network were mended
 
-Every change to an existing test, to its clients or to the rig after `b9ed5fa` was read by a model that had written none of
+Every change to an existing test, to its clients or to the harness after `b9ed5fa` was read by a model that had written none of
 them. No limit, load or seed of a fault test was loosened. Three changes let a wrong server through, and each gap has a new test or gate.
 
 | Change | Finding | Now |
@@ -139,7 +139,7 @@ every bucket and a restart. Without `1694517` it fails on that one flag. A first
 
 ## Changes made for slow upstreams and the first seconds
 
-A model that had written none of them read every change to an existing test or to the rig after `ec4d12f`, other than its own renaming. It broke no
+A model that had written none of them read every change to an existing test or to the harness after `ec4d12f`, other than its own renaming. It broke no
 server to try them. No limit or seed of a fault test was changed.
 
 | Change | Finding |
@@ -253,7 +253,7 @@ same limits, in one call that must succeed, on three voters and a read replica.
 ## The review of everything since the first release
 
 A model that had written none of them read each change to an earlier test, and to the checker and `torture`, from `16c61bb` to `3166b70`. It broke
-no server to try them. The reasons above are true, and no limit or seed of a fault test was loosened. Four tests had become weaker. The reviewer wrote
+no server to try them. The reasons above are true, and no limit or seed of a fault test was loosened. Four tests had become weaker. The reviewing model wrote
 their repairs, so those have had no second check.
 
 | Change | Finding | Now |
@@ -268,7 +268,7 @@ their repairs, so those have had no second check.
 
 No real process was seen to compact by count. `TestRetentionByCountKeepsExactlyThatMany` now sees three do so, in a build that keeps one second on top of the count.
 
-### The engine, read by the same reviewer
+### The engine, read by the same model
 
 It found one fault. The system reports a dropped write only once, and the write-behind asks about the extent *before* the present one. The cleaner took that
 `ENOSPC` for a refusal of its own write and went on, so the next commit named an extent that was not on disk. `TestWriteThatAFullDiskDropsIsNeverCommitted`
@@ -296,7 +296,7 @@ Each writes the same 4.5 GiB, under the same limits on the file and on memory.
 ## The second review
 
 A model that had written none of them checked the four repairs above against `16c61bb`, and each change to an earlier test since `3166b70`. It ran the
-four, and broke no server to try them. It wrote the tightenings below and the two tests of stalled readers, so it is not their reviewer.
+four, and broke no server to try them. It wrote the tightenings below and the two tests of stalled readers, so it did not review those.
 
 | Change | Finding | Now |
 |---|---|---|
@@ -308,7 +308,7 @@ four, and broke no server to try them. It wrote the tightenings below and the tw
 | `544e469`: the test of a backlog also swaps in mid-stream, and is renamed | Stricter. It expects the same events in one request | Unchanged |
 | The fleet's `play` names a victim, and can add watches | As strict. Earlier callers add none, and the victim only gets series of its own | Unchanged |
 | `rpc`'s fixture names the fields of its listener | No effect | Unchanged |
-| `e09ab01`: `btree`'s model also reads records through a window | It checks more, but drew from the workload's source, so **each seed gave other writes and harms** | It has its own source, and the seeds give what they did. The reviewer wrote that |
+| `e09ab01`: `btree`'s model also reads records through a window | It checks more, but drew from the workload's source, so **each seed gave other writes and harms** | It has its own source, and the seeds give what they did. The reviewing model wrote that |
 | `e09ab01`: `TestPointReadsAllocateNothing` passes a window | As strict: the same keys, the same 1,024 bytes and no allocation | Unchanged |
 | `793b3ef`: the forecast's test also checks what the timers were told | Stricter | Unchanged |
 | `373a696`: `BenchmarkAged` repeats its opening | A benchmark, with no limit | Unchanged |
@@ -343,7 +343,7 @@ A model that wrote none of these read each change to an existing test.
 ## Progress before a move
 
 `95ade05` let `TestLosingTheLeaderEndsNoWatchAndFailsNoCallForNoLeader` pass over progress notifications. A model that had not written it found that a watch which ends or loses its event still fails the test.
-But a notification that claimed the event's revision ahead of the event would have passed. The test now passes over only those below that revision. The reviewer wrote that, so it has had no second check.
+But a notification that claimed the event's revision ahead of the event would have passed. The test now passes over only those below that revision. The reviewing model wrote that, so it has had no second check.
 
 ## Large values, pins and tails
 
@@ -417,7 +417,7 @@ The same model made the second check of two earlier changes.
 
 ## Keep-alives behind a huge revocation, and at a cut-off replica
 
-These were changed by the author of the fixes. [A second check](#a-second-check-of-the-tests-of-keep-alives) follows below.
+These were changed by the model that wrote the fixes. [A second check](#a-second-check-of-the-tests-of-keep-alives) follows below.
 
 | Test | Change |
 |---|---|
@@ -505,11 +505,11 @@ The fix that excuses a long write changed no assertion. Its fixture's new counte
 
 | Test | Change |
 |---|---|
-| The rig in `cluster/raftnode` | `stand` and `inheritChange` mark the next term as chosen, so its tests keep their small terms. `terms_test.go` covers the choice |
+| The harness in `cluster/raftnode` | `stand` and `inheritChange` mark the next term as chosen, so its tests keep their small terms. `terms_test.go` covers the choice |
 | `TestVotersRemovedBeforeAnUpgradeAndRevertedTogetherStayOut` | It must pass, with a whole log and with a trimmed one. It writes 50 more keys, so that the log is trimmed |
 | `TestFirstVoterThatFoundsAgainDuringAnUpgradeIsContested` | The survivor's settings no longer name the first voter, so that the client URL alone still decides |
 
-A model-made check found the rig and the last test as strict as before. The second test's trimmed case ran with a whole log, so it now writes its keys after the upgrade and waits for the trim.
+A model-made check found the harness and the last test as strict as before. The second test's trimmed case ran with a whole log, so it now writes its keys after the upgrade and waits for the trim.
 `TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay` shares its set-up with a new test, and is otherwise unchanged.
 
 ## Disputes: concessions, and read replicas that were away

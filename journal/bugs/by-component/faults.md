@@ -19,7 +19,7 @@ log too.
 of 520-850 ms, just after a rollback. On a machine at load 100 that looked like noise, but both were in the
 same place: the replica had set its disk aside, and was creating a new one while the machine's disk was slow.
 The client port was opened before the disk, so connections waited in its backlog instead of being refused.
-Every start did the same, which the rig had excused as down time. The port now opens after the disk.
+Every start did the same, which the harness had excused as down time. The port now opens after the disk.
 `TestReplicaRefusesReadsWhileItsDiskOpens`.
 
 **Refusals came too close to the limit.** On five virtual machines with 3 GB files, at commit e840099, a
@@ -44,15 +44,15 @@ The same seed and options were then run twice under the one-minute limit, with t
 
 | Commit | Machine load | Installs | Slowest read | Verdict |
 |---|---|---|---|---|
-| cf5c361 | 28, falling | 4 | 249 ms | Failed: the rig did not wait for a defragmentation (below) |
+| cf5c361 | 28, falling | 4 | 249 ms | Failed: the harness did not wait for a defragmentation (below) |
 | d2939f3 | 7 | 10 | 292 ms | Failed: the checker mismatched a delete (below). The same history passes the corrected checker. |
 
 Neither had a frozen replica or one that was slow to rejoin. A seed does not fix timing, so their faults differed.
 
-## In the test rig
+## In the test harness
 
 **The partition proxy collapsed on a busy machine.** Four runs at once all reported a cluster that never
-healed, while the rig burned 19 cores. To learn which replica had dialled, the proxy read `/proc/net/tcp`
+healed, while the harness burned 19 cores. To learn which replica had dialled, the proxy read `/proc/net/tcp`
 for each connection. With thousands of sockets that outlasted the handshake, so replicas dialled again,
 which caused more reads. It now asks the kernel for the one socket.
 
@@ -63,7 +63,7 @@ The scenario now empties that replica's disk.
 **A failed run took ten minutes to say so,** as each final check waited its full minute, and each reported
 its own deadline instead of the last real error.
 
-**Each try at a defragmentation had 3 s.** A 1 GB replica finished five in a row, in 8-14 s each, while the rig
+**Each try at a defragmentation had 3 s.** A 1 GB replica finished five in a row, in 8-14 s each, while the harness
 reported that it had finished none in a minute. One try may now use the whole minute.
 
 **The checker reported a deletion that nobody had asked for.** One key was deleted three times by requests of

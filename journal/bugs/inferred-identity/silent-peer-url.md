@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a model-run test of the fix in [bug-absent-undialled-voter.md](../stale-membership/absent-undialled-voter.md), which asked whether that fix delays invitations.
+**Found by** a model-run test of the fix in [absent-undialled-voter.md](../stale-membership/absent-undialled-voter.md), which asked whether that fix delays invitations.
 
 **How it showed.** A founder had two peer URLs, and packets to one were dropped. Its settings named no other voter. It was wiped, and started 0.1 s later beside a survivor.
 It founded a cluster in 6 of 6 runs before that fix, and in 6 of 6 after it. Only after it was a write acknowledged, 4.6 s after the start.

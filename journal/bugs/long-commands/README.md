@@ -20,7 +20,7 @@
 | [login-at-a-replica-with-no-reserve](login-at-a-replica-with-no-reserve.md) | A login waited for a long write at a replica with no reserve | replaced |
 | [login-waits-for-a-long-write](login-waits-for-a-long-write.md) | A login during a long write lost the lease | fixed |
 | [long-write-prolongs-later-leases](long-write-prolongs-later-leases.md) | A long write prolonged leases that were granted after it | replaced |
-| [long-write-with-an-old-leader-or-no-token](long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token (open) | replaced |
+| [long-write-with-an-old-leader-or-no-token](long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token | replaced |
 | [many-leases-on-one-stream-lost-in-long-write](many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write | replaced |
 | [old-leaders-long-write-costs-leases](old-leaders-long-write-costs-leases.md) | A long write of the third release cost leases at upgraded replicas | open in part |
 | [read-replica-refuses-behind-a-long-command](read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command | replaced |

@@ -1,4 +1,4 @@
-# A long write can cost a lease under an earlier release, or with no live token (open)
+# A long write can cost a lease under an earlier release, or with no live token
 
 **Status:** replaced by [jobs](../../decisions/writes/jobs.md) and [their steps](../../decisions/writes/proposing-steps.md), from cluster version 4.
 

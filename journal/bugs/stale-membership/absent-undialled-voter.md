@@ -22,4 +22,4 @@ A model-run test of the fix reverted a voter beside new voters and beside a lear
 
 Another tried 11 cases, and all resumed and stopped dialling former members: a voter that was cut off and kept running, TLS, a trimmed log, two healings at each address, and newcomers since moved or removed.
 Healed disks of the second release resumed too. Those of the first did not take in a voter that they could not dial. A forked newcomer had the same effect as when it can dial the voter.
-The test also found [bug-silent-peer-url.md](../inferred-identity/silent-peer-url.md).
+The test also found [silent-peer-url.md](../inferred-identity/silent-peer-url.md).

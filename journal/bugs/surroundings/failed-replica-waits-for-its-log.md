@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** the author of [the log's queue](log-reader-stalls.md), and shown by a model-run review of it.
+**Found by** the model that wrote [the log's queue](log-reader-stalls.md), and shown by a model-run review of it.
 
 **How it showed.** With its standard error on a full pipe, a replica that could not open its data directory stayed alive with its ports closed, so a supervisor would not restart it.
 

@@ -9,7 +9,7 @@ All figures are from 12 cores of a shared virtual machine with Linux 7.3. "Befor
 
 After a power cut of every machine, a two-core read replica took 0.50-0.59 s over 26 reads, and missed pings for 0.4 s.
 
-**The rig** had three voters and a read replica on two cores, with TLS, authentication and a file of 1.7-2.2 GB. All four were killed, and
+**The set-up** had three voters and a read replica on two cores, with TLS, authentication and a file of 1.7-2.2 GB. All four were killed, and
 the read replica's files were dropped from the cache. For 5 s from its start it got about 1,200 linearizable reads a second, a tenth as many
 serializable ones and as many pings, on random keys. A slow disk was a cgroup's limit on its reads.
 
@@ -107,7 +107,7 @@ so that run says little about the server.
 [The fourth promise check](../../reviews/promise-check.md#the-fourth-check) found reads of up to 0.65 s on a one-core read replica that had just restarted.
 That machine was slow: after outages of about a second it took 7 to 17 s to catch up, where those with two cores mostly took under 3 s.
 
-**The rig** had twelve one-core read replicas on separate machines, with TLS, authentication, a 1 GB ballast and the recorder's load. All lost
+**The set-up** had twelve one-core read replicas on separate machines, with TLS, authentication, a 1 GB ballast and the recorder's load. All lost
 power together, and a probe sent each 100 reads a second as soon as it was connected. Four machines ran each design. A busy loop stood in for a
 slow machine. Each cell is the median and the worst, over the starts, of the longest read. None of these designs was committed.
 

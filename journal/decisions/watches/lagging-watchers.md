@@ -95,5 +95,5 @@ Three replicas on five cores of a busy shared machine, 6,000 writes/s, alternati
 The first is lost in the noise, and stays because it is less work. Several fetches at once, or larger excerpts, were not
 tried: they would queue ahead of the forwarded reads, at the moment when those matter most.
 
-[bugs-watch.md](../../bugs/by-component/watch.md) has the faults that were later found in the feed. [watchers-at-scale.md](watchers-at-scale.md) has how excerpts came to be
+[by-component/watch.md](../../bugs/by-component/watch.md) has the faults that were later found in the feed. [watchers-at-scale.md](watchers-at-scale.md) has how excerpts came to be
 streamed, and to outlast a change of rights.

@@ -56,7 +56,7 @@ An idle stream with one watcher holds 680-850 bytes in this package.
 The last row was first 2.9 s against etcd's 0.78 s. A pass ended after 8,192 revisions or 4 MiB delivered, which assumes small
 revisions. With 100 events to a revision and a narrow watcher, one pass walked the whole history, and etcd's Go client creates
 one watch at a time, so each create waited for a whole pass. A pass now also ends after 8,192 events examined, or as few as 2,048 when few
-watchers are behind. [bugs-watch.md](../../bugs/by-component/watch.md) has a later fault in the same place.
+watchers are behind. [by-component/watch.md](../../bugs/by-component/watch.md) has a later fault in the same place.
 
 The hub costs 1.8 µs for each watcher of a broadcast, including a goroutine for each stream. A fixed pool of senders could save
 part of that, but the socket write that follows costs several times more. In a profile of one replica with 8,000 watchers, that
