@@ -12,7 +12,7 @@
 | [client-that-is-sent-away-waits-for-reads](client-that-is-sent-away-waits-for-reads.md) | A client that is sent away from its only endpoint waits for reads | fixed |
 | [client-with-password-stays-at-cut-off-endpoint](client-with-password-stays-at-cut-off-endpoint.md) | A client with a password never left the cut-off one of two endpoints | fixed |
 | [cut-off-replica-ends-streams-too-soon](cut-off-replica-ends-streams-too-soon.md) | A cut-off replica ended streams sooner than promised | fixed |
-| [leader-cut-off-as-it-is-elected](leader-cut-off-as-it-is-elected.md) | A voter that was cut off just after an election kept its lease holders for 2 s | fixed |
+| [leader-cut-off-as-it-is-elected](leader-cut-off-as-it-is-elected.md) | A voter that was cut off just after an election kept its lease holders for 2 s | replaced |
 | [longer-path-passes-for-a-cut](longer-path-passes-for-a-cut.md) | A path that had just grown longer passed for a cut | fixed |
 | [new-watch-hangs-without-a-read-index](new-watch-hangs-without-a-read-index.md) | A new watch hung at a replica that borrowed events but got no read index | fixed |
 | [sending-away-delays-others-behind-a-proxy](sending-away-delays-others-behind-a-proxy.md) | Sending a client away delayed others behind a proxy | fixed |

@@ -1,6 +1,6 @@
 # A voter that was cut off just after an election kept its lease holders for 2 s
 
-**Status:** fixed.
+**Status:** replaced by [one route and one verdict](../../decisions/failover/one-route-one-verdict.md).
 
 **Found by** `TestShortLeaseOutlivesTheCuttingOffOfOneOfItsEndpoints`, which failed once in a run of all scenarios. It then passed 120 times of 120, so only its log showed the cause.
 
