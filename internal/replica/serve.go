@@ -113,6 +113,7 @@ func (r *Replica) wireWatches() {
 		Pin: r.store.Backend.Pin, Held: c.Prefixes.Spans(), Ready: r.reads.CaughtUp, Revision: r.reads.Revision, Index: r.reads.Index, MayRead: r.reads.MayRead,
 		LostRevision: r.store.Dir.LostRevision(), ProgressInterval: c.WatchProgressInterval, Memory: r.memory, Logger: c.Logger, Metrics: c.Metrics,
 	})
+	r.store.Receiver.GiveWayTo(r.watches.MakingUp)
 	r.borrower = watchpeer.NewBorrower(watchpeer.BorrowerOptions{
 		Store: r.store, Network: r.network, Routes: r.routes, Reads: r.reads, Helper: r.indexes.Helper, Verdict: r.monitor.Verdict,
 	})

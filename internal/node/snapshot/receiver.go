@@ -59,6 +59,8 @@ type Receiver struct {
 	resumed  prometheus.Counter
 	filled   prometheus.Counter
 	shelf    shelf
+	// precedence is set before the first Fetch.
+	precedence precedence
 	// silences counts the fetches that have met silence since one last succeeded.
 	silences int
 
@@ -80,6 +82,9 @@ func NewReceiver(opts ReceiverOptions) *Receiver {
 		func() float64 { return float64(r.Progress().Total) })
 	return r
 }
+
+// GiveWayTo slows the start of each transfer while urgent reports true. It must be called before any Fetch.
+func (r *Receiver) GiveWayTo(urgent func() bool) { r.precedence.urgent = urgent }
 
 // Progress reports on the running Fetch.
 func (r *Receiver) Progress() Progress {
@@ -224,6 +229,7 @@ func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err 
 	})
 	var unwritten error
 	write := func(f frame) error {
+		time.Sleep(t.precedence.pause(time.Since(file.began)))
 		unwritten = t.write(f)
 		return unwritten
 	}

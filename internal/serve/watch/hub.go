@@ -80,6 +80,7 @@ type Hub struct {
 	firstStream wait.Signal  // wakes Tend
 	listening   atomic.Bool  // there are streams, so the applier's batches matter
 	borrowing   atomic.Bool  // a peer has been supplying the events
+	makingUp    atomic.Bool  // and is sending a backlog of them
 	behind      atomic.Int64 // watchers
 	ledger      ledger
 	tails       tails

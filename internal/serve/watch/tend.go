@@ -172,11 +172,18 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 
 func (t *tender) source(ctx context.Context, peer Peer) source {
 	return func(asked request, rule func(ruling), take func(*excerpt) bool) error {
+		defer t.hub.makingUp.Store(false)
 		return t.cluster.UseLine(ctx, peer, func(line Line) error {
-			return streamed(line, asked, rule, take)
+			return streamed(line, asked, rule, func(x *excerpt) bool {
+				t.hub.makingUp.Store(x.more)
+				return take(x)
+			})
 		})
 	}
 }
+
+// MakingUp reports whether a peer is sending a backlog of events that the watchers have missed.
+func (h *Hub) MakingUp() bool { return h.makingUp.Load() }
 
 // newReprieve waits for the log for as long as the revision that is needed keeps changing.
 func (t *tender) newReprieve() reprieve {
