@@ -12,7 +12,7 @@ const (
 	catchUpWindow = 16
 	// An answer waits for up to two of the follower's syncs, so on a busy disk that may be less than the cluster writes.
 	// The window therefore widens to what the follower has taken in about flightTime, up to widestCatchUp.
-	// A slow link delivers little in that time, and so gets no longer queue.
+	// A slow link delivers little in that time, and so gets no longer queue. See journal/decisions/storage/bytes-for-a-write.md.
 	widestCatchUp = 2 * maxInflightBytes
 )
 
