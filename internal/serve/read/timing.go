@@ -81,6 +81,8 @@ func limitsAt(distance time.Duration) limits {
 	}
 	if distance <= ceilingRoom {
 		l.index, l.answer = min(l.index, ceiling-applyLimit), min(l.answer, ceiling)
+	} else { // the 500 ms are out of reach, so a round may be as late as a near one may
+		l.index += indexRoom
 	}
 	return l
 }

@@ -25,6 +25,9 @@ func TestThePartsOfAReadFitItsLimit(t *testing.T) {
 		if longest := localLimit + max(l.index+applyLimit, l.answer); longest > promise && distance <= ceilingRoom {
 			t.Errorf("a read can take %v, though a round trip of %v leaves room", longest, distance)
 		}
+		if distance > ceilingRoom && l.index < distance+near.index {
+			t.Errorf("%+v give a round that is %v away less slack than a near one", l, distance)
+		}
 		if forwarded := 2*distance + applyLimit; l.answer <= forwarded && (forwarded < ceiling || distance > ceilingRoom) {
 			t.Errorf("%+v refuse a read that a helper %v away could answer", l, distance)
 		}
