@@ -41,6 +41,7 @@ So the switch that is timed has none, and keeps its limit. The switches under fa
 | The manual's steps in two network namespaces, with client certificates, on a cluster upgraded from 9055fe2: a switch, the way back, a cut, a forced promotion, getting the lost writes back, and `accept` | All worked. The 183 writes up to the stated revision were there, and none of the 207 that the old region took afterwards. An archive began a new era |
 | Five voters and five in the standby on four cores, 80 ms apart, with TLS, users and 1,000 writes of 1 KB a second | Four switches took 19 to 22 s. Writes paused for 0.53, 0.64, 0.55 and 0.60 s, and none failed |
 | The same, cut under that load and forced, twice | 5.4 and 6.1 s. Exactly the writes up to the stated revision were kept |
+| The simulator's runs with regions | Seeds 1 to 3 passed 30 times each, and 24 fresh seeds once. None failed |
 | The three scenarios side by side on two cores | 20 passes of 20 each. Writes paused for 0.48 to 1.65 s |
 | The same once with the race detector, on an overloaded machine | No race. The planned switch did not end within its minute |
 
