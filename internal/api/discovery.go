@@ -13,9 +13,10 @@ import (
 )
 
 // discovers reports whether MemberList names read replicas here, since clients take their endpoints from it.
-// Voters of the third release could not say which there are.
+// Voters of the third release could not say which there are. A replica with no file knows no version,
+// and a client that it sent to the voters would stay there.
 func (s *server) discovers() bool {
-	return s.replica.Census().Own().ReadReplica && s.replica.Version() >= compat.Fourth
+	return s.replica.Census().Own().ReadReplica && s.replica.Version() != compat.Third
 }
 
 // endpoints returns the read replicas for a client of this one, as members that etcd's clients accept.

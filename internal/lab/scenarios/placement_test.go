@@ -224,3 +224,20 @@ func TestAReadReplicaPassesRequestsOnWhileItWaitsForADonorInItsZone(t *testing.T
 		t.Errorf("it took its file from %s", from)
 	}
 }
+
+func TestAReadReplicaThatHasNoFileYetSendsNoClientToTheVoters(t *testing.T) {
+	s := start(t, 1)
+	voter, reader := s.Node(0), s.startReader()
+	s.must(reader.Wipe())
+	s.fill(voter, "filler/", fillerValues, fillerBytes)
+	s.SetLink(voter, reader, cluster.Link{BytesPerSecond: 128 << 10, PacketBytes: 1500})
+	s.run(reader)
+	s.eventually("a list of members", func() error {
+		list, err := pb.NewClusterClient(reader.Conn()).MemberList(s.within(requestTimeout), &pb.MemberListRequest{})
+		if slices.ContainsFunc(list.GetMembers(), func(m *pb.Member) bool { return m.Name == voter.Name }) {
+			t.Fatalf("it lists %v", list.Members)
+		}
+		return err
+	})
+	fetching{s, voter, reader}.finish()
+}
