@@ -245,6 +245,15 @@ func (n *Node) Log() string {
 	return string(text)
 }
 
+// LatestLog is Log for the latest run alone.
+func (n *Node) LatestLog() string {
+	log := n.Log()
+	if p := n.process.Load(); p != nil {
+		return log[min(p.logFrom, int64(len(log))):]
+	}
+	return log
+}
+
 // LogTail returns the last lines of Log.
 func (n *Node) LogTail(lines int) string {
 	all := strings.Split(strings.TrimSpace(n.Log()), "\n")

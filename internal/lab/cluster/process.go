@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 type process struct {
 	handle  *os.Process
 	exited  chan struct{}
+	logFrom int64 // where its lines begin
 	err     error // from Wait; read only after exited is closed
 	paused  atomic.Bool
 	stopped atomic.Bool // its end was asked for
@@ -28,13 +30,17 @@ func startProcess(argv, env []string, logPath string, cpus []int) (*process, err
 		return nil, err
 	}
 	defer log.Close()
+	logFrom, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = env, log, log
 	wait, err := StartChild(cmd, cpus)
 	if err != nil {
 		return nil, err
 	}
-	p := &process{handle: cmd.Process, exited: make(chan struct{})}
+	p := &process{handle: cmd.Process, exited: make(chan struct{}), logFrom: logFrom}
 	go func() {
 		p.err = <-wait
 		close(p.exited)

@@ -4,10 +4,8 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,12 +26,7 @@ func (s *stage) startWith(n *node, flags ...string) {
 	s.must(n.StartWith(flags, nil))
 }
 
-func logged(n *node, text string) error {
-	if !strings.Contains(n.Log(), text) {
-		return fmt.Errorf("no line has %q", text)
-	}
-	return nil
-}
+func logged(n *node, text string) error { return hasLine(n.Log(), text) }
 
 // awaitLogNotService waits for a line in a node's log, and fails as soon as the node answers a read.
 func (s *stage) awaitLogNotService(n *node, text string) {

@@ -87,7 +87,7 @@ func TestVotersInDoubtExitOnlyOnceAllAreKnownToBe(t *testing.T) {
 	s.replaceByCopy(s.Node(0))
 	s.replaceByCopy(s.Node(1))
 	s.run(s.Node(0), s.Node(1))
-	s.awaitLog(s.Node(0), "not in a cluster yet")
+	s.awaitLatestLog(s.Node(0), "not in a cluster yet")
 	s.throughout(longEnough, func() error { return errors.Join(s.Node(0).Crashed(), s.Node(1).Crashed()) })
 
 	s.must(s.Node(2).Wipe())

@@ -35,7 +35,7 @@ func TestBlankFileIsNotRestored(t *testing.T) {
 	s.KillAll()
 	s.must(n.Wipe())
 	s.run(n)
-	s.awaitLog(n, "not in a cluster yet")
+	s.awaitLatestLog(n, "not in a cluster yet")
 	copied := s.copyOfDisk(n)
 	files, err := filepath.Glob(filepath.Join(copied, "state", "state-*.db"))
 	s.must(err)

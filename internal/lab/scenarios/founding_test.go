@@ -284,7 +284,7 @@ func TestBlankReplicaThatWasInvitedFoundsNothingLater(t *testing.T) {
 	s.Node(1).Kill()
 	s.must(wiped.Wipe())
 	s.runWith("--initial-cluster=", wiped)
-	s.awaitLog(wiped, "the cluster has no leader")
+	s.awaitLatestLog(wiped, "the cluster has no leader")
 	s.KillAll()
 	s.runWith("--initial-cluster=", wiped)
 	s.awaitLog(wiped, "since a member of one has called it")

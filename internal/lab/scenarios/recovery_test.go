@@ -132,7 +132,7 @@ func TestAcceptedVoterFoundsNothingWithoutItsAcceptedFellows(t *testing.T) {
 	}
 	s.run(others...)
 	for _, n := range others {
-		s.awaitLog(n, "has not answered")
+		s.awaitLatestLog(n, "has not answered")
 	}
 	s.must(stale.StartWith([]string{joinOnly, foundersFlag(stale)}, nil))
 	s.awaitLogAndNoAnswer(stale, "was accepted too")

@@ -90,7 +90,7 @@ func TestReadReplicaThatMissedARemovalStopsNoStoreOnThatMachine(t *testing.T) {
 	s.must(left.Terminate(s.within(patience)))
 	added.Kill()
 	s.runWith(joinOnly, left)
-	s.awaitLog(left, "waiting for a majority")
+	s.awaitLatestLog(left, "waiting for a majority")
 
 	s.run(reader)
 	s.awaitLog(reader, "which it keeps to")

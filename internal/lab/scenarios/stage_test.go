@@ -181,12 +181,20 @@ func (s *stage) awaitMetric(n *node, name string, least float64) {
 
 func (s *stage) awaitLog(n *node, text string) {
 	s.t.Helper()
-	s.eventually(n.Name+" logs", func() error {
-		if !strings.Contains(n.Log(), text) {
-			return fmt.Errorf("no line has %q", text)
-		}
-		return nil
-	})
+	s.eventually(n.Name+" logs", func() error { return logged(n, text) })
+}
+
+// awaitLatestLog is awaitLog for a line that an earlier run may have printed too.
+func (s *stage) awaitLatestLog(n *node, text string) {
+	s.t.Helper()
+	s.eventually(n.Name+" logs", func() error { return hasLine(n.LatestLog(), text) })
+}
+
+func hasLine(log, text string) error {
+	if !strings.Contains(log, text) {
+		return fmt.Errorf("no line has %q", text)
+	}
+	return nil
 }
 
 func (s *stage) tryPut(n *node, request *pb.PutRequest) (int64, error) {

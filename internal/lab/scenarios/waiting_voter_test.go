@@ -12,7 +12,7 @@ func TestVoterThatStartsWithoutAMajorityIsNoLearner(t *testing.T) {
 	s.must(n.Terminate(s.within(patience)))
 	s.KillAll()
 	s.run(n)
-	s.awaitLog(n, "waiting for a majority")
+	s.awaitLatestLog(n, "waiting for a majority")
 	if s.status(n).IsLearner {
 		t.Error("the voter says that it is a learner")
 	}
