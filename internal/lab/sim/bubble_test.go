@@ -65,15 +65,17 @@ func inBubble(t *testing.T, run func()) {
 		done <- struct{}{}
 		<-done // which is from outside the bubble, so the wait stops its clock
 	})
-	for last := int64(-1); ; {
+	for last, suspected := int64(-1), false; ; {
 		select {
 		case <-done:
 			return
 		case <-time.After(2 * time.Second):
 		}
 		if now := ticks.Load(); now != last {
-			last = now
-		} else if culprits, stopped := whatStopsTheClock(); stopped {
+			last, suspected = now, false
+		} else if culprits, stopped := whatStopsTheClock(); !stopped || !suspected { // one look may find a goroutine inside the runtime
+			suspected = stopped
+		} else {
 			fmt.Printf("The virtual clock has stopped. These goroutines wait for a lock that is held while time passes, "+
 				"which must be a wait.Mutex, or for something outside the simulator:\n\n%s\n", culprits)
 			os.Exit(1)
