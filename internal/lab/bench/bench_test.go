@@ -67,7 +67,7 @@ func TestClientsThatReconnectOverTLSLogInBesideABystander(t *testing.T) {
 func TestAnOverloadMultipliesTheRatesForAWhile(t *testing.T) {
 	t.Parallel()
 	o := tiny(t, Overload)
-	o.Replicas, o.Overload, o.Outage, o.Settle = 1, 5, time.Second, 0
+	o.Replicas, o.Overload, o.Outage, o.Settle = 1, 5, 5*time.Second, 0 // a generator that is late at either end sends its backlog at the other rate
 	r, err := Run(t.Context(), o)
 	requireRight(t, r, err)
 	extra := (o.Overload - 1) * (r.Timeline.Returned - r.Timeline.Away).Seconds()
