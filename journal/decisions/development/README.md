@@ -15,3 +15,4 @@ The research, the benchmark, the checkers and the shape of the code.
 | [splitting-by-owner](splitting-by-owner.md) | Making `replica` only wire, gathering time limits, and what was left large | current |
 | [unreleased-work](unreleased-work.md) | The work that was taken out, and which of its fixes came back | current |
 | [shorter-ci](shorter-ci.md) | Running each test once | current |
+| [steady-tests](steady-tests.md) | Why the untagged tests failed now and then, and what found each cause | current |
