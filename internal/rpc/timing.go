@@ -63,7 +63,7 @@ const (
 const (
 	// Waking a thread costs more than serving a small call. So while requests
 	// arrive from many clients, the poller stops listening and collects them once
-	// per [cores.Linger] instead. A client that sends call after call would lose
+	// per [cores.Pace] instead. A client that sends call after call would lose
 	// throughput to that delay, so it turns pacing off.
 
 	// paceRest is how long pacing stays off after an eager client's request.

@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-// lingers are the spacings of relaxed batches, as multiples of [cores.Linger]: none at
+// lingers are the spacings of relaxed batches, as multiples of [cores.Pace]: none at
 // a light load, and so many milliseconds at a heavy one. A request waits half as long on average.
 // behindOwn is the leader's while its last batch is being committed, and ends with that commit.
 //
@@ -25,9 +25,9 @@ func (c *Caller) spacing(l lingers) batch.Spacing {
 	linger := func(onLeader, elsewhere time.Duration) func() time.Duration {
 		return func() time.Duration {
 			if c.Leading() {
-				return onLeader * cores.Linger()
+				return onLeader * cores.Pace()
 			}
-			return elsewhere * cores.Linger()
+			return elsewhere * cores.Pace()
 		}
 	}
 	s := batch.Spacing{Prompt: cores.MostLinger, Last: c.Leading, Linger: linger(l.onLeader, l.elsewhere), Behind: linger(l.behindOwn, 0)}
