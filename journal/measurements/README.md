@@ -8,6 +8,7 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [fleets-on-separate-machines](fleets-on-separate-machines.md) | The three fleets on five voters in three zones, and on small read replicas | current |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults | current |
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again | current |
+| [fleets-under-tls](fleets-under-tls.md) | What TLS and authentication cost each fleet, a cheaper check for keep-alives, and what helps reconnecting clients | current |
 | [whose-delay](whose-delay.md) | Telling the load generator's delay from the servers' in a crowd, and what logins, TLS and overloads cost | current |
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd | replaced |
 | [features-beside-the-third-release](features-beside-the-third-release.md) | The same after jobs and huge pages: two slowdowns mended, and what bounds the rest | current |

@@ -42,6 +42,8 @@ A hash cannot give way once begun. So three quarters of the slots now close whil
 | Before | 44, 29 ms | 246, 250 ms | 353, 345 ms | 587, 513 ms | 4.6, 3.9 s |
 | After | 12, 14 ms | 74, 80 ms | 169, 129 ms | 216, 149 ms | 4.7, 4.9 s |
 
+With all 40,000 and 200 users, one later run beside other work had a longest read of 352 ms, and a median of 7 ms. The last login took 6.8 s. A new connection waited up to 1.8 s, which fails that gate.
+
 Threads at a low priority were not tried: one that is starved holds up every collection.
 
 ## Letting a crowd in slowly: not kept
@@ -75,7 +77,7 @@ It traded a fifth of one figure for a broken limit on another. In a swap of the 
 The direct fleet's late reads come in the first half second after the return, and where a collection or a broadcast meets the reconnecting clients. Each of those takes two or three cores for a moment.
 
 **TLS costs the direct fleet more than a quarter.** A handshake takes a replica 400 µs, of which 220 are the key exchange. 10,000 a second are four cores, however few the machines.
-Leaving out the post-quantum half would save about 120 µs, and weaken it.
+Leaving out the post-quantum half would save about 120 µs, and weaken it. [Later runs](fleets-under-tls.md) held the other two fleets at 190,000.
 
 ## Overload
 

@@ -39,3 +39,18 @@ In the proxied fleet the bystander keeps the limit, and the generator is not lat
 The generator held back its dials while its retries were late. Its lag fell to 0.5 to 1.1 s, but few clients then carried all the traffic, and the fleet had not recovered after 9 and 13 s. It was not landed.
 
 Some small lists took a second round, because the replica had shown a later state while they queued. Answering them from the file at once made the longest read 665, 565 and 740 ms, against 568, 551 and 565 in turn. It was not landed either.
+
+## A later look
+
+With other work on some of its cores, the proxied fleet's longest read took 1.14 s, and the bystander's 795 ms. So reads of one key can miss the limit there too.
+In a trace at a third of the size, the replicas used 5.0 to 5.6 of their 6 cores for over a second. The poller waited for its shares or for a processor through 250 ms of that, as the first connections brought all that the outage had put off.
+
+Lists were then given a third of a processor from the start of a burst, without rests. Three voters had six cores and 90,000 machines, in three alternating pairs. The second build also had a few unrelated commits.
+
+| | A read's p99, ms | Longest, ms | Serving after, s |
+|---|---|---|---|
+| As it is | 983, 737, 1,020 | 1,190, 899, 1,180 | 0.72, 0.59, 0.41 |
+| With that share | 885, 705, 557 | 1,040, 975, 852 | 1.27, 0.78, 1.06 |
+
+It stayed far over the limit and served later, so it was not landed. The full-size run above had it too.
+Refusing lists sooner was not tried: their refusal is `too many requests`, which Go's client does not retry, so a late answer would become a failure.

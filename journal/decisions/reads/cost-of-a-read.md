@@ -41,6 +41,36 @@ The first encoder dropped the keys of small lists, which travel as a message's u
 the request 15%, the reply 14%, sockets 6% and the scheduler 6%. With only 640 reads in flight at a replica, an eighth of the cores also idle.
 A cache of records would save the system call, but for evenly drawn keys it must hold the whole store. The poller used 0.4 of a core, so no event loop was added.
 
+**On a quiet machine, later.** The guess of 1,500,000 was wrong, and **1,200,000 is missed.** Nothing has regressed since 7ab8988.
+
+| Alternating runs of 2 s | Reads a second | CPU a read, µs | Cores in use |
+|---|---|---|---|
+| 7ab8988 | 873,000, 942,000, 951,000 | 9.4, 8.7, 8.6 | 8.2 |
+| A build near a5da3349 | 882,000, 967,000, 927,000 | 9.4, 8.5, 8.8 | 8.2 |
+| The same, with 256 in flight on each connection | 1,030,000, 1,061,000 | 8.4, 8.2 | 8.7 |
+
+Another quiet machine gave 811,000 to 844,000. At 8.2 µs nine cores can make 1,100,000, and the aim needs 7.5 µs with none idle.
+The profile is flat, and its top is misses of the processor's cache: 7.6% in the first touch of an index entry, 5.1% in the kernel's copy, 4.6% in prefetches and 4.7% in finding the file's page.
+
+`swapline bench` can make a like load. Its values are twice as large and its client is dearer, so on five cores it showed 371,000 where the driver above showed 484,000:
+
+```sh
+swapline bench --replicas 3 --machines 30 --readers 1920 --serializable 0 --even --small-values --data 250MB \
+  --reads 0 --writes 0 --keep-alives 0 --scans 0 --fault none --workers 3   # a worker for each 120,000 reads a second
+```
+
+## Three workloads that seemed slower
+
+Single runs of `bench wide` had put these 8 to 29% behind the third release. With five replicas on six cores, in alternating pairs, they do not differ beyond the noise. Two were at a quarter of their size.
+
+| Workload | afa046f7, with notes for keep-alives | 9055fe2 |
+|---|---|---|
+| `reconnect`, 10,000 clients, ms | 533, 433, 505, 600 | 626, 467, 567, 472 |
+| `crowded-swap`, 5,000 readers, ms | 266, 166, 182, 162 | 231, 175, 143, 145 |
+| `large-values`, s | 1.43, 1.83; and 0.49 at a quarter | 1.35, 2.20; and 0.63 |
+
+`crowded-swap` was behind in three pairs of four, by 12% in the mean, so a small loss is not ruled out. It caught up 31 to 41% sooner in each.
+
 ## Clients that ask now and then
 
 Five voters, ten reads to a write. At eadf1a9 a read's 1.5 ms were 0.5 in its socket, 0.14 in the poller's pass, 0.26 in the poll and 0.12 among the round's answers.
