@@ -108,7 +108,10 @@ func (r *Self) Healthy(consistency read.Consistency) error {
 	}
 	members, _, err := r.Store.Members()
 	id := r.Store.Identity().Member
-	if err == nil && !slices.ContainsFunc(members, func(m state.Member) bool { return m.ID == id && (!m.Learner || !m.WantsVote) }) {
+	hasItsRole := func(m state.Member) bool { // raft hears of a promotion a moment after the file shows it
+		return m.ID == id && (m.Learner && !m.WantsVote || !m.Learner && !r.Node.Status().Learner)
+	}
+	if err == nil && !slices.ContainsFunc(members, hasItsRole) {
 		return errNoVote
 	}
 	return refusal.AsStatus(err)
