@@ -155,7 +155,7 @@ func (u *update) keepAlive(body []byte) (ttls []int64, err error) {
 // renewFor returns the TTL that answers a keep-alive. Finding a lease's keys costs far more than renewing it,
 // so it notes the spans that held them. A job may have parked some where a note would not know of them.
 func (u *update) renewFor(caller *auth.Principal, s LeaseStamp, client uint32, inJob bool) (ttl int64, _ error) {
-	if caller == nil || caller.Authenticated() != nil {
+	if known := caller != nil && caller.Authenticated() == nil; !known {
 		return Unsettled, nil
 	}
 	if caller.IsRoot() || !inJob && u.writesNotedSpans(caller, s.ID) {
