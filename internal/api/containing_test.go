@@ -103,16 +103,17 @@ func lacks(text string, patterns ...string) error {
 	return nil
 }
 
-// comesToFail is fails for a command that reports on one moment.
-func (y tenancy) comesToFail(line, pattern string) {
+// failsAfter requires that a command which reports on one moment fails from some time on. A busy machine may first give another reason.
+func (y tenancy) failsAfter(delay time.Duration, line, pattern string) {
 	y.t.Helper()
+	y.http(y.Node(0), http.MethodGet, "/status", "", "") // the delay counts only once that replica has run
+	time.Sleep(delay)
 	y.expect(line, cluster.Poll(y.ctx, func() error {
 		printed, err := y.run("root", y.Node(0), line)
-		missing := lacks(printed, pattern)
-		if missing == nil && err == nil {
-			y.t.Errorf("swapline %s succeeded", line)
+		if err == nil {
+			y.t.Fatalf("swapline %s succeeded:\n%s", line, printed)
 		}
-		return missing
+		return lacks(printed, pattern)
 	}), nil)
 }
 
@@ -452,10 +453,10 @@ func TestStatusListsReadReplicasAndFailsWithoutWrites(t *testing.T) {
 	}
 	alarms := pb.NewMaintenanceClient(y.root.ActiveConnection())
 	must(alarms.Alarm(y.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_CORRUPT}))
-	y.comesToFail("status --check --json", "cannot take writes: there is a CORRUPT alarm")
+	y.failsAfter(500*time.Millisecond, "status --check --json", "cannot take writes: there is a CORRUPT alarm")
 	must(alarms.Alarm(y.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: 1, Alarm: pb.AlarmType_CORRUPT}))
 	y.Node(1).Kill()
 	y.Node(2).Kill()
-	y.comesToFail("status --check", "cannot take writes: (no leader|the leader does not hear)")
+	y.failsAfter(time.Second, "status --check", "cannot take writes: (no leader|the leader does not hear)")
 	y.succeeds(y.Node(0), "status")
 }

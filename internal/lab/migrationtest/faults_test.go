@@ -68,6 +68,8 @@ func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 	m.check(m.etcd.WaitHealthy(m.ctx))
 	m.eventually(func() error { return m.run(true, "Both have", "check") })
 	expired := m.leasesExpiredBy(leader) - expiredBefore
+	spared := m.etcdsLeases()
+	exposed = slices.DeleteFunc(exposed, func(id int64) bool { return slices.Contains(spared, id) })
 	m.cut()
 	m.etcd.KillAll()
 	time.Sleep(2 * time.Second)
@@ -86,27 +88,30 @@ func (m *move) leasesExpiredBy(n *cluster.Node) int {
 	return int(count)
 }
 
-func (m *move) etcdsLeases() []*pb.LeaseStatus {
+func (m *move) etcdsLeases() (ids []int64) {
 	leader, err := m.etcd.Leader(m.ctx)
 	m.check(err)
 	reply, err := pb.NewLeaseClient(leader.Conn()).LeaseLeases(m.ctx, &pb.LeaseLeasesRequest{})
 	m.check(err)
-	return reply.Leases
+	for _, lease := range reply.Leases {
+		ids = append(ids, lease.ID)
+	}
+	return ids
 }
 
 // checkExcusing checks a history in which a deposed leader of etcd resumed. By its old timers, that may end leases which its
-// successor has renewed. So those that were exposed to it may end early, but no more of them than it says it has expired.
-func (m *move) checkExcusing(path string, exposed []*pb.LeaseStatus, expired int) *history.Report {
+// successor has renewed. So those that went between then and the cut may end early, but no more of them than it says it has expired.
+func (m *move) checkExcusing(path string, exposed []int64, expired int) *history.Report {
 	recorded, err := history.Load(path)
 	m.check(err)
 	report := history.Check(recorded)
 	early := report.Broken[history.LeasesLast]
-	if m.t.Logf("the resumed leader expired %d of %d leases", expired, len(exposed)); early == nil || early.Count > expired {
+	if m.t.Logf("the resumed leader expired %d of the %d leases that went", expired, len(exposed)); early == nil || early.Count > expired {
 		return report
 	}
 	m.t.Logf("%d ended early", early.Count)
-	for _, lease := range exposed {
-		recorded.Records = append(recorded.Records, &history.Record{Outcome: history.Unknown, Lease: &history.Lease{Verb: history.Revoke, ID: lease.ID}})
+	for _, id := range exposed {
+		recorded.Records = append(recorded.Records, &history.Record{Outcome: history.Unknown, Lease: &history.Lease{Verb: history.Revoke, ID: id}})
 	}
 	if history.Check(recorded).Broken[history.LeasesLast] == nil {
 		delete(report.Broken, history.LeasesLast)

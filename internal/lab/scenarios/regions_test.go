@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ const asRoot = "--user=root:SECRET"
 type regions struct {
 	*stage
 	east, west []*node
+	// givenUp counts the times that a client has stopped renewing a lease.
+	givenUp atomic.Int64
 }
 
 // startRegions follows the manual, but for the registration.
@@ -155,6 +158,7 @@ func (s *regions) hold(client *clientv3.Client, key string) {
 				for range answers {
 					longest, last = max(longest, time.Since(last)), time.Now()
 				}
+				s.givenUp.Add(1)
 			}
 			s.t.Logf("keep-alives were answered at most %v apart", longest)
 		})
@@ -221,6 +225,9 @@ func TestPlannedSwitchAndBackKeepWritesLeasesWatchesAndTokens(t *testing.T) {
 		t.Logf("the switch took %v, and writes paused for at most %v", time.Since(began), pause)
 		s.matches(s.region(s.west, "promote", "west"), `The primary is west`)
 		s.matches(s.region(s.west, "status", "--check"), `west +replica-6 +voter +yes`, `east +replica-1 +read replica`)
+		if s.givenUp.Load() > 0 {
+			t.Error("a client gave its lease up in a switch without faults")
+		}
 
 		// On the way back the command is gone at once, a replica needs a file, and the voters are killed in turn.
 		s.longestPause(clients, func() {
