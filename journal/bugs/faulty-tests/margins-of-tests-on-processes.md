@@ -64,8 +64,10 @@ These failed only on full cores, and are unchanged. A host that takes a processo
 | Test | With four cores of its own |
 |---|---|
 | `TestManyShortLeasesOutlastAJobOnAStarvedLeader` | Answers are at most 1.8 s apart, where 1.6 is the best and 3 loses a lease |
-| `TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory`, `TestFleetThatListsOverSlowLinksIsServedInBoundedMemory` | The bystander's slowest read takes 13 to 83 ms |
-| `TestOverloadSparesRaftAndKeepAlives`, `TestLateFollowerSlowsNoOtherLease`, `TestReadReplicaTwoHopsDownAnswersDuringALongCommand` | Not measured |
+| `TestCrowdThatReadsOneLargeValueIsServedInBoundedMemory`, `TestFleetThatListsOverSlowLinksIsServedInBoundedMemory` | The bystander's slowest read takes 13 to 83 ms, and its three calls up to 0.8 s. The second passed six runs of six on two cores, and failed six of ten on four that other loads kept full, with `too many requests` |
+| `TestOverloadSparesRaftAndKeepAlives`, `TestLateFollowerSlowsNoOtherLease`, `TestRepliesOfAFloodOfWritesAllArrive`, `TestReadReplicaTwoHopsDownAnswersDuringALongCommand` | Not measured |
 | The rolling restart with `drain`, and the three whole migrations | Not measured. Starved voters pass for a full network, and Go's client does not repeat that refusal |
 
 The planned switch of regions takes 20 to 26 s of its 60 on two cores, and up to 45 on full ones.
+
+One full run after these changes passed all 575. The stop then took 23.9 s, and the revocation 0.7 s.
