@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -104,5 +105,37 @@ func TestRenewalsFollowEveryChangeOfKeysAndRights(t *testing.T) {
 		if got := s.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1, Credential: user}, {ID: 2, Credential: user}})); !slices.Equal(got.TTLs, want) {
 			t.Fatalf("round %d: got %+v, want %v, with keys %v and rights %v", round, got, want, leaseOf, granted)
 		}
+	}
+}
+
+// A job shows a key some steps before it puts that on its lease's own list.
+func TestAKeyThatAJobAttachesCountsForRenewalsOnceItShows(t *testing.T) {
+	s, _ := leasedStore(t)
+	s.Apply(state.RaiseVersion(state.JobsSince))
+	s.Do(&pb.LeaseGrantRequest{ID: 3, TTL: 30})
+	attach := new(pb.TxnRequest)
+	for i, key := range []string{"x", "y", "z"} {
+		attach.Success = append(attach.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Lease: int64(i + 1)}}})
+	}
+	command, err := state.Internal(attach)
+	if err = errors.Join(err, s.Flush(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	renew, before := state.KeepAlives([]state.KeepAlive{{ID: 3, Credential: state.Credential{CommonName: "user"}}}), s.Revision()
+	s.Apply(renew)
+	for command = command.AsJob(); command != nil; {
+		want := int64(30)
+		if s.Apply(command, renew); s.Revision() > before {
+			want = state.Unsettled
+		}
+		if got := s.Apply(renew); got.TTLs[0] != want {
+			t.Errorf("at revision %d, got %v, want %d", s.Revision(), got.TTLs, want)
+		}
+		view := s.Pin()
+		command, err = new(state.Plan).Next(view, 1)
+		view.Release()
+	}
+	if err != nil || s.Revision() == before {
+		t.Errorf("the job ended at revision %d, with %v", s.Revision(), err)
 	}
 }

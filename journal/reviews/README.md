@@ -27,6 +27,7 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [review-of-the-archive-and-revert](review-of-the-archive-and-revert.md) | A model-made review of continuous backup and `swapline revert` | current |
 | [review-of-the-guard-and-migration](review-of-the-guard-and-migration.md) | A model-made review of the guard and the live migration | current |
 | [review-of-the-log](review-of-the-log.md) | A model-made review of one sync, reused files and the codec: two faults, and what one sync risks | current |
+| [review-of-the-split-and-steadier-tests](review-of-the-split-and-steadier-tests.md) | A model-made review of the split, the automatic hold and changed tests: three were made strict again | current |
 | [review-of-the-standby-region](review-of-the-standby-region.md) | A model-made review: five faults, two unsteady tests, and the pause measured | current |
 | [review-of-the-swap](review-of-the-swap.md) | A model-made review of the difference, overtaking, zones and draining: three faults | current |
 | [review-of-watches-and-reads](review-of-watches-and-reads.md) | A model-made review of watch groups, the shelf and the read path | current |
