@@ -204,7 +204,7 @@ func (s *server) checkNotCorrupt() error {
 }
 
 func (s *server) checkLinearizable() error {
-	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Self().Standstill()); reason != nil {
+	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Self().Standstill(), s.replica.Self().Obstacle()); reason != nil {
 		return reason
 	}
 	return s.replica.Self().Current(read.Linearizable)

@@ -113,10 +113,8 @@ func (a *Account) problems(s Status) (problems []string) {
 	if reason := a.Self.Standstill(); reason != nil {
 		problems = append(problems, reason.Error())
 	}
-	if node := a.Self.Node; node != nil {
-		if reason := node.Obstacle(); reason != nil {
-			problems = append(problems, reason.Error())
-		}
+	if reason := a.Self.Obstacle(); reason != nil {
+		problems = append(problems, reason.Error())
 	}
 	if a.Health.Leaving() {
 		problems = append(problems, "is draining or stopping")

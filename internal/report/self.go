@@ -131,3 +131,11 @@ func (r *Self) Standstill() error {
 	}
 	return r.Node.Standstill()
 }
+
+// Obstacle says what keeps a member out of a cluster, or returns nil.
+func (r *Self) Obstacle() error {
+	if r.Node == nil {
+		return nil
+	}
+	return r.Node.Obstacle()
+}

@@ -34,7 +34,11 @@ func (s *Surveyor) Members(ctx context.Context) status.Cluster {
 	if id := s.Store.FileStoreID(); id != 0 {
 		cluster.Store = id.String()
 	}
+	founding := s.Store.Identity().Seed != nil
 	for _, a := range s.Peers.AskOthers(ctx, peer.CallReport) {
+		if a.Err != nil && founding {
+			continue // the file lists the members of the cluster that is being replaced, and those are meant to be gone
+		}
 		var report status.Replica
 		if a.Err != nil || json.Unmarshal(a.Reply, &report) != nil {
 			report = status.Replica{ID: strconv.FormatUint(a.From.ID, 16), Name: a.From.Name, Role: status.Unreachable}

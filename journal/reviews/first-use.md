@@ -22,6 +22,7 @@ The runbooks for a fork, a dispute and overload were only read.
 | Confusion | Mended |
 |---|---|
 | After `accept`, the voters waited for a read replica. `swapline status` said only that there was no leader | It gives the reason that the log had. The token is left out, since a status needs no login |
+| Such a voter listed all the old member IDs as `unreachable`, its own too, and its `/readyz` did not say why it waited | A disk that is to found a cluster leaves out the old members that do not answer. `/readyz` gives the reason |
 | During the upgrade, the table looked the same whichever replicas had the new build | It names those with an older one |
 | `upgrade hold` at 9055fe2 said to name an upgraded replica. Upgrading a sole voter for that would close the way back | It names the variable that holds the version |
 | The help of `accept` left out read replicas and empty directories. That of `snapshot restore` left out archives | Rewritten |
@@ -39,7 +40,5 @@ The pages now name those hops. Comments counted a swap's steps to five while the
 
 ## Left as it is
 
-- A voter that is not yet in a cluster lists all the old member IDs as `unreachable`, its own too. The runbook says so.
-- Its `/readyz` says `no leader` and `not supported for learner`, and not why it waits.
 - Logs name peers by ID, and say "state file" for the storage file. The runbooks and the glossary say so.
-- With the one `zone` that the manual advises for a standby, `swapline status` warns after a switch that this zone has too many voters.
+- With the one `zone` that the manual advises for a standby, `swapline status` warns after a switch that this zone has too many voters. That is true, since the cluster would not outlast the loss of that zone, and the manual now says so.

@@ -5,6 +5,7 @@ package scenarios
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -80,6 +81,10 @@ func TestAcceptKeepsAWriteThatOnlyASilentReadReplicaStillHas(t *testing.T) {
 	s.run(voters...)
 	s.awaitLogNotService(voters[0], "has not heard from 1 of the read replicas")
 	s.expectOperation(voters[0], true, "has not heard from 1 of the read replicas", "status")
+	s.awaitPage(voters[0], "/readyz", "has not heard from 1 of the read replicas")
+	if table, _ := s.callAt(voters[0], "status"); strings.Contains(table, " unreachable ") {
+		t.Errorf("the status lists members of the old cluster:\n%s", table)
+	}
 	s.serveNothing(voters...)
 	s.run(reader)
 	s.awaitLogNotService(voters[0], "restore its storage file")
