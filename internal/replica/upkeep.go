@@ -111,7 +111,8 @@ func (r *Replica) wireRegions() {
 		working = func() bool { return r.follower.Position().Current }
 	}
 	r.regions = region.New(region.Options{
-		Name: c.Name, Region: c.Region, PeerURLs: c.PeerURLs, Store: r.store, Network: r.network, Node: r.node, Outpost: r.outpost,
+		Name: c.Name, Region: c.Region, PeerURLs: c.PeerURLs, Fellows: c.InitialCluster,
+		Store: r.store, Network: r.network, Node: r.node, Outpost: r.outpost,
 		Working: working, Commit: r.requests.CommitAndApply, Stop: r.stop, Logger: c.Logger,
 	})
 }

@@ -6,6 +6,7 @@
 // Invariants:
 //  1. A planned switch stays within one raft group, so no crash or repetition lets two regions take writes.
 //  2. Nobody is told to yield. A replica asks those that its own log has registered, and judges their answers (yield.go).
+//     Only a read replica with no log, and so nothing to lose, goes by its settings.
 //  3. A replica that yields keeps its disk.
 package region
 
@@ -33,6 +34,8 @@ type Options struct {
 	// Region is empty for a replica that never changes its role.
 	Name, Region string
 	PeerURLs     []string
+	// Fellows has the peer URLs of this region's replicas by name, as the settings list them.
+	Fellows map[string][]string
 
 	Store   *store.Store
 	Network *peer.Network
@@ -82,7 +85,7 @@ func (a *Agent) Run(ctx context.Context) {
 			a.worked.Store(new(time.Now()))
 		}
 		err := a.noteRegions()
-		if a.known().Standby.Name != "" {
+		if a.known().Standby.Name != "" || a.awaitsFirstFile() {
 			startPatrol()
 		}
 		switch {
@@ -100,6 +103,11 @@ func (a *Agent) Run(ctx context.Context) {
 
 // known returns the newest record that this disk has met. A start has it before the log is applied, and a blank disk before its file.
 func (a *Agent) known() state.Regions { return a.Store.Identity().Regions }
+
+// awaitsFirstFile reports whether a read replica may be of the standby, and has nothing yet that would say so.
+func (a *Agent) awaitsFirstFile() bool {
+	return a.Node == nil && a.Region != "" && a.known().Serial == 0 && a.Store.Applier.Applied() == 0
+}
 
 // recorded returns the record in the file.
 func (a *Agent) recorded() (state.Regions, error) {

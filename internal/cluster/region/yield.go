@@ -35,6 +35,11 @@ func (p patrol) run(ctx context.Context) {
 		if working && !cutOff {
 			regions.Primary.Replicas = nil
 		}
+		if p.awaitsFirstFile() {
+			for name, urls := range p.Fellows {
+				regions.Standby.Replicas = append(regions.Standby.Replicas, state.Member{Name: name, PeerURLs: urls})
+			}
+		}
 		cards := p.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas)
 		standby := those(cards, func(c card) bool { return lists(regions.Standby.Replicas, c.PeerURLs) })
 		p.reachesStandby.Store(len(standby) > 0)
