@@ -45,8 +45,21 @@ So the switch that is timed has none, and keeps its limit. The switches under fa
 | The three scenarios side by side on two cores | 20 passes of 20 each. Writes paused for 0.48 to 1.65 s |
 | The same once with the race detector, on an overloaded machine | No race. The planned switch did not end within its minute |
 
+## Followed up
+
+**A replica with no file missed a forced promotion.** It had no record of the regions, and its seeds were the lost primary, so it never served. It now asks the replicas of its `initial-cluster`, which is safe since it has nothing to lose.
+Adding those to its seeds was the other choice, but would have changed every search for an upstream. The test is `TestStandbyReplicaWithNoFileYetJoinsAForcedPromotion`.
+
+**No stall makes a switch end a lease early.** A read replica has no timers. As a new member it starts each at a full TTL, and shortens it only to what a leader has left that has applied at least as much.
+A renewal is answered only once it is in the log, and an expiry that a renewal has overtaken is dropped. None of that depends on how long a step takes.
+A temporary build of the simulator stalled 32 switches, in seeds 101 to 116, by cuts and slow links of up to 40 s, slow appliers, pauses and slow reopening. Over 2,000 leases ended, and none early.
+Two of those seeds had reads of over 500 ms, as they may once round trips of over 600 ms have lasted.
+
+**But a switch can leave a lease to run out.** It waits only 5 s for a retired voter to serve again. With 40 s to reopen, all three of the old region were closed at once, and a lease of 10 s ended about 10.7 s after its last renewal.
+That could explain the two lost leases as well as Go's client does, and which it was is not known. It is a [known issue](../../docs/known-issues.md#a-planned-switch-does-not-wait-for-replicas-that-reopen-slowly).
+A fix would hold back a region's last serving replica, and must still end a switch whose other replicas never return.
+
 ## Not done
 
 - On a machine so starved that a TLS handshake takes over a second, peers dial again and again, and a switch stalls. That limit does not grow with the load.
-- A standby replica that is still fetching its first file has no record of the regions, so it does not notice a forced promotion. The manual has the step.
 - A forced promotion was not timed on a large file.

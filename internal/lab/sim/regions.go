@@ -47,8 +47,8 @@ type twoRegions struct {
 	told             map[string]int
 }
 
-// playRegions judges a history of planned switches, then forces some, and judges another.
-func (o operator) playRegions(load torture.Load) *history.Report {
+// layOutRegions puts the voters in one region, and the other machines in a second. It starts nothing.
+func (o operator) layOutRegions() *twoRegions {
 	t := &twoRegions{o, site{"east", o.voters()}, site{"west", o.machines[o.Voters:]}, map[string]int{}}
 	t.equip(t.primary, t.standby)
 	t.equip(t.standby, t.primary)
@@ -56,6 +56,12 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 		m.config.Place.Priority = 1
 	}
 	t.link(cluster.Link{Delay: betweenRegions})
+	return t
+}
+
+// playRegions judges a history of planned switches, then forces some, and judges another.
+func (o operator) playRegions(load torture.Load) *history.Report {
+	t := o.layOutRegions()
 	t.setSmallJobs(0) // a job of tiny steps holds up writes for a commit each, which is no pause of the switch's
 	report := history.NewReport()
 	err := o.try(func() {

@@ -67,3 +67,5 @@ So a new fixed seed with a time limit needs some dozens of runs before it goes i
 ## Left
 
 A read-only transaction of one key is refused within 500 ms like any read, and etcd's Go client does not repeat it. So its STM returns an error when the leader pauses for 220 ms.
+That refusal keeps the promise for reads, so it is no known issue. [The page on clients](../../../docs/operate/clients.md) says to retry.
+Nor does seed 65 break a promise: slow-5 says when a leader is given up, and the time until writes are back is a target of the benchmark.

@@ -65,3 +65,15 @@ Four runs failed another gate:
 | `direct`, dark zone | Compaction cancelled 121 watches | The generator. In a traced run, all 154 such watches were on connections that it had just closed itself, and resumed from their last events. They now count as orphans. The longest read of three runs took 571, 424 and 630 ms, where the limit is 500, and that is open |
 | `proxied`, leader killed in a swap | Compaction cancelled 20,000 watches, a replica's whole share | Probably the scene: the swapping replica was frozen for 13.5 s before the log had passed it. The second run, and that with a hung disk, had `--history 20s` and passed |
 | `direct`, power cut | A read took 1.1 s | Not looked into here |
+
+The cancelled watches of `proxied` were later shown to be the scene's doing. Every 10 s it compacts to the revision of 10 s before, so an absence that spans two of those moments loses history.
+These runs had `--size 0.02 --machines 5000`, where a replica has 1,200 watches:
+
+| Away, in seconds of the traffic | Leader killed | History | Cancelled, beyond those of the killed leader |
+|---|---|---|---|
+| 8 to just after 20 | Yes | 10 s | 1,200 |
+| The same | No | 10 s | 1,200 |
+| The same | Yes | 20 s | 0 |
+| 11 to 22 | Yes | 10 s | 0 |
+
+So the leader's death has no part in it. A frozen replica stays away for 7.5 s of writes and 1,000 more, which is why small runs meet it.
