@@ -55,9 +55,10 @@ A renewal is answered only once it is in the log, and an expiry that a renewal h
 A temporary build of the simulator stalled 32 switches, in seeds 101 to 116, by cuts and slow links of up to 40 s, slow appliers, pauses and slow reopening. Over 2,000 leases ended, and none early.
 Two of those seeds had reads of over 500 ms, as they may once round trips of over 600 ms have lasted.
 
-**But a switch can leave a lease to run out.** It waits only 5 s for a retired voter to serve again. With 40 s to reopen, all three of the old region were closed at once, and a lease of 10 s ended about 10.7 s after its last renewal.
-That could explain the two lost leases as well as Go's client does, and which it was is not known. It is a [known issue](../../docs/known-issues.md#a-planned-switch-does-not-wait-for-replicas-that-reopen-slowly).
-A fix would hold back a region's last serving replica, and must still end a switch whose other replicas never return.
+**But a switch could leave a lease to run out.** It waited only 5 s for a retired voter to serve again. With 40 s to reopen, all three of the old region were closed at once, and a lease of 10 s ended about 10.7 s after its last renewal.
+That could explain the two lost leases as well as Go's client does, and which it was is not known.
+It was first listed as a known issue, since a switch must also end if the other replicas never return. Now the old region's last voter stays until another of that region serves, or until it is itself stopped.
+The new region had the same fault, by reading: each addition waited only 10 s. Now none is added while those still missing and those that vote could not make a majority, which the switch would wait for in any case.
 
 ## Not done
 

@@ -29,6 +29,9 @@ func TestMovesOfASwitch(t *testing.T) {
 		{"abc", "", 'a', false, moveAdd, "x"},
 		{"abcX", "", 'a', false, moveWait, ""},
 		{"abcX", "x", 'a', true, moveAdd, "y"},
+		{"abcXY", "xy", 'a', true, moveWait, ""},
+		{"abcxY", "y", 'a', true, moveAdd, "z"},
+		{"cxyz", "", 'x', false, moveRetire, "c"},
 		{"abcxYZ", "yz", 'a', true, moveWait, ""},
 		{"abcxyz", "yz", 'x', true, moveWait, ""},
 		{"abcXyz", "x", 'a', true, moveLead, "y"},
@@ -38,9 +41,22 @@ func TestMovesOfASwitch(t *testing.T) {
 		{"xyz", "", 'x', false, moveFinish, ""},
 	} {
 		fit := func(id uint64) bool { return !strings.ContainsRune(c.unfit, rune(id)) }
-		got, m := position{state.Region{Replicas: membersOf("xyz")}, membersOf(c.members), uint64(c.leader), fit, c.overdue}.next()
+		got, m := position{state.Region{Replicas: membersOf("xyz")}, membersOf(c.members), uint64(c.leader), fit, c.overdue, func() bool { return false }}.next()
 		if got != c.want || m.Name != c.replica {
 			t.Errorf("%+v: got %s %q", c, got, m.Name)
+		}
+	}
+}
+
+func TestOnlyTheLastFitOldVoterWaitsForAnotherToReopen(t *testing.T) {
+	for _, c := range []struct {
+		members, unfit string
+		want           move
+	}{{"bcxyz", "", moveRetire}, {"cxyz", "", moveWait}, {"cxyz", "c", moveRetire}, {"xyz", "", moveFinish}} {
+		fit := func(id uint64) bool { return !strings.ContainsRune(c.unfit, rune(id)) }
+		p := position{state.Region{Replicas: membersOf("xyz")}, membersOf(c.members), 'x', fit, false, func() bool { return true }}
+		if got, _ := p.next(); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
 		}
 	}
 }

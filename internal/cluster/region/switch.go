@@ -24,7 +24,7 @@ const (
 	moveFinish move = "finish"
 )
 
-// A position is all that a move is decided by. Only overdue is not in the log, so a new leader goes on where the last one stopped.
+// A position is all that a move is decided by. Only overdue depends on who leads, so a new leader goes on where the last one stopped.
 type position struct {
 	primary state.Region
 	members []state.Member
@@ -32,9 +32,12 @@ type position struct {
 	fit     func(member uint64) bool
 	// overdue is set once the last replica that was added has had its time to get a vote.
 	overdue bool
+	// reopening reports whether the old primary is waiting for the first of its retired voters to serve again.
+	reopening func() bool
 }
 
 // next never gives up a voter before the primary has a fit majority of its own.
+// A replica closes its ports to change its role, so neither region's last replica changes until another of that region serves.
 func (p position) next() (move, state.Member) {
 	inside := those(p.members, func(m state.Member) bool { return lists(p.primary.Replicas, m.PeerURLs) })
 	outside := those(p.members, func(m state.Member) bool { return meantToVote(m) && !state.Lists(inside, m.ID) })
@@ -42,11 +45,12 @@ func (p position) next() (move, state.Member) {
 	ready := those(inside, func(m state.Member) bool { return !m.Learner && (m.ID == p.leader || p.fit(m.ID)) })
 	switch {
 	case !p.overdue && slices.ContainsFunc(inside, func(m state.Member) bool { return m.Learner }):
+	case !isMajority(len(ready)+len(missing), p.primary):
 	case len(missing) > 0:
 		return moveAdd, missing[0]
-	case !isMajority(len(ready), p.primary):
 	case !state.Lists(inside, p.leader):
 		return moveLead, ready[0]
+	case len(outside) == 1 && p.fit(outside[0].ID) && p.reopening():
 	case len(outside) > 0: // the unfit first, since they count against every majority
 		return moveRetire, append(those(outside, func(m state.Member) bool { return !p.fit(m.ID) }), outside...)[0]
 	default:
@@ -95,7 +99,8 @@ func (s *switcher) step(ctx context.Context) error {
 	if s.serial != regions.Serial {
 		s.serial, s.since = regions.Serial, time.Now()
 	}
-	next, m := position{regions.Primary, members, s.Store.Identity().Member, s.Node.Health.IsFit, time.Since(s.since) > voteTimeout}.next()
+	reopening := func() bool { return s.reopening(ctx, regions.Standby) }
+	next, m := position{regions.Primary, members, s.Store.Identity().Member, s.Node.Health.IsFit, time.Since(s.since) > voteTimeout, reopening}.next()
 	switch next {
 	case moveWait:
 		return nil
@@ -114,6 +119,12 @@ func (s *switcher) step(ctx context.Context) error {
 		s.Logger.Info("switching regions", "to", regions.Primary.Name, "step", next, "replica", m.Name)
 	}
 	return err
+}
+
+// reopening is false for a region of one, and for voters that lack --region: no read replica is to come of those.
+func (s *switcher) reopening(ctx context.Context, old state.Region) bool {
+	cards := those(s.survey(ctx, old.Replicas), func(c card) bool { return c.Region == old.Name })
+	return len(old.Replicas) > 1 && len(cards) > 0 && !slices.ContainsFunc(cards, func(c card) bool { return c.ReadReplica && c.Working })
 }
 
 // trackVoters keeps the primary's list up with the changes of members that an operator makes.

@@ -108,10 +108,8 @@ func TestSwitchKeepsALeaseThoughReplicasAreSlowToReopen(t *testing.T) {
 				lost = fmt.Errorf("the lease ended %v after any of the holder's endpoints had last renewed it", time.Since(renewed))
 			}
 		}
-		if time.Since(renewed) < ttl { // which would be another bug, and a worse one
-			r.must(lost)
-		}
-		knownbug.Fails(t, lost)
+		r.must(lost)
+		r.awaitRest()
 	})
 }
 
