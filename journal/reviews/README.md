@@ -19,6 +19,7 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [leads-voters](leads-voters.md) | Leads on voters and their changes | current |
 | [lease-stream-promises](lease-stream-promises.md) | Whether the early move and the detour of keep-alive streams keep their promises | current |
 | [promise-check](promise-check.md) | Every promise listed afresh, and the final runs under faults | current |
+| [promise-check-version-4](promise-check-version-4.md) | A model-made check of every promise beside the last release's, and of recorded traffic under faults | current |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model-made review of every changed test and gate: what was restored, and what was accepted | current |
 | [review-of-leases-and-writes](review-of-leases-and-writes.md) | A model-made review of stamps, the fate of writes and the code for upgrades | current |
 | [review-of-packing-and-pacing](review-of-packing-and-pacing.md) | A model-made review of packed frames, paced backlogs, previews and changed tests: three faults and a lost warning | current |
