@@ -4,6 +4,7 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 
 | Entry | About | Status |
 |---|---|---|
+| [fourth-release-figures](fourth-release-figures.md) | Every run behind the manual's figures, on a busy host and on quiet ones | current |
 | [toward-250000](toward-250000.md) | The three fleets at full size, build by build, and what still gives way | current |
 | [fleets-on-separate-machines](fleets-on-separate-machines.md) | The three fleets on five voters in three zones, and on small read replicas | current |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults | current |
@@ -13,6 +14,7 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [every-feature-beside-etcd](every-feature-beside-etcd.md) | Sixteen features timed beside etcd | replaced |
 | [features-beside-the-third-release](features-beside-the-third-release.md) | The same after jobs and huge pages: two slowdowns mended, and what bounds the rest | current |
 | [beside-the-first-release](beside-the-first-release.md) | Every run of the reworked server beside the first release, etcd and ZooKeeper | replaced |
+| [earlier-figures](earlier-figures.md) | The figures of the second and third releases, the aged file, and the first fleets | replaced |
 | [first-release-figures](first-release-figures.md) | The first release's figures, with separate machines and an hour of load | replaced |
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd | replaced |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release | replaced |

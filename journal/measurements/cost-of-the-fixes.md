@@ -27,7 +27,7 @@ The one run with a write p99 of 53 ms in the swap is unexplained.
 
 ## Again, with nearly all of them
 
-1a11b0e and 1936ee3 took turns, with `--steady 10s` and the seeds in [Performance](../../docs/performance.md#the-full-load), which has the medians and ranges. The host took 3 to 17 s from each pair of runs. No answer was wrong.
+1a11b0e and 1936ee3 took turns, with `--steady 10s` and the seeds in [Performance](earlier-figures.md#the-full-load), which has the medians and ranges. The host took 3 to 17 s from each pair of runs. No answer was wrong.
 
 | | 1936ee3, 1 GB | 1a11b0e, 1 GB | 1936ee3, 6 GB | 1a11b0e, 6 GB |
 |---|---|---|---|---|

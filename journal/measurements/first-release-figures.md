@@ -331,7 +331,7 @@ writes take most of the server's share, whether or not it feeds others. Some mac
 
 ## Sizing
 
-The costs here and in the next section were measured on the first release. Today's voters spend [about 20% more CPU](../../docs/performance.md#the-full-load) on a request.
+The costs here and in the next section were measured on the first release. Today's voters spend [about 20% more CPU](earlier-figures.md#the-full-load) on a request.
 
 - **Disk and memory:** the same as a voter. Each read replica has the whole file, and room for a second during a swap.
   Leave enough memory for the page cache to hold the keys that are read. Under load, expect up to 300 MB of heap.

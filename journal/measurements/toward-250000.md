@@ -61,7 +61,7 @@ Single runs of 9370245, before [some gates were restored](../reviews/review-of-c
 ## Afterwards
 
 Both walls above were found, and neither was what I had guessed. The syncs waited [behind bulk writes in the device's one queue](../decisions/storage/sharing-the-disk.md). The late events came from [groups of watchers that never merged](../decisions/watches/gathering-late-watchers.md), and not from bc27917.
-Each fleet was then held three times of three in runs made beside those changes, which did not alternate with an older build. The alternating runs of 8898affd, now in the manual, held five of nine.
+Each fleet was then held three times of three in runs made beside those changes, which did not alternate with an older build. [The alternating runs of 8898affd](earlier-figures.md#the-three-fleets) held five of nine.
 One Kubernetes run had a write p99 of 500 ms and a catch-up of 12.8 s with only one processor kept waiting, which looks like the old wall. For eba755f's table, see the manual at eadf1a9.
 
 ### Thirteen minutes, and the failures again
