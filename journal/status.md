@@ -5,7 +5,9 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 ## Machines held
 
 The target is 250,000 in each fleet, and the goal 500,000. e0a1d19b held 250,000 in nine runs of nine on a quiet host, and in three of nine on a host that kept 4 to 13 processors waiting.
-The third release held it in none of twelve. [Performance](../docs/performance.md) has the figures, and each target that was met or missed.
+The third release held it in none of twelve. Each fleet also held 325,000 in its one run.
+On another machine, with the recorder beside them, two runs of four held 250,000. In both misses the host kept only 1 to 1.5 processors waiting.
+[Performance](../docs/performance.md) has the figures, and each target that was met or missed.
 
 ## Next, in order
 
@@ -15,8 +17,9 @@ The third release held it in none of twelve. [Performance](../docs/performance.m
 3. **TLS:** [the direct fleet fails at 190,000](measurements/fleets-under-tls.md), on handshakes and collections.
 4. **Reads over 500 ms:** [after a power cut](decisions/failover/after-a-power-cut.md), at five times the load, in the direct fleet's dark zone, and [on a full link](bugs/shared-queues/reads-wait-behind-events.md).
 5. **[A read's cost](decisions/reads/cost-of-a-read.md):** pipelined reads, and the median and CPU beside the peers, all miss their targets.
-6. **Not run:** 30 minutes at 250,000. [Thirteen were level](measurements/toward-250000.md#thirteen-minutes-and-the-failures-again), but for a file that crept by 4%.
-7. **Shape:** `read.Reader`, `store.Store`, `state.update` and `watch.Hub` each have 60 to 70 methods. Two new peer calls, `CallClaim` and `CallMigrate`, use JSON.
+6. **Worse than the third release, at 8 GB:** steady write p99 was about double in two runs of three, for a cause that is not known, and a swap takes a fifth more memory.
+7. **Not run on the final build:** `bench wide`, the scenes `watchers`, `push`, `forgotten` and `cold`, and each failure in more than one fleet. No build has had 30 minutes at 250,000. [Thirteen were level](measurements/toward-250000.md#thirteen-minutes-and-the-failures-again), but for a file that crept by 4%.
+8. **Shape:** `read.Reader`, `store.Store`, `state.update` and `watch.Hub` each have 60 to 70 methods. Two new peer calls, `CallClaim` and `CallMigrate`, use JSON.
 
 ## Built for cluster version 4
 
@@ -47,7 +50,7 @@ The nine that the README names cannot be detected from inside, lie wholly in old
 - A heavy load keeps more garbage in the file, and up to about 1 GB more in memory. Pacing batches by commits costs 6% more CPU.
 - The log is held by the file's size, and is not streamed beside the file. The watch hub is not sharded, since grouping was enough.
 - Below version 4, an upgraded leader refuses a write of over about 130,000 deletions, and puts off an expiry of that size. About 350 lines serve only an inherited long write.
-- A million keys take 12 to 16 s to delete on four cores, and other writes wait. A write's reply that takes over 7 s to read ends in an error which says that the write was applied.
+- A million keys take 2 to 3 s to delete, and other writes wait. A write's reply that takes over 7 s to read ends in an error which says that the write was applied.
 - A stop waits 15 s for a job, where it waited 18. A watch whose client has one endpoint may be moved twice an hour.
 - A planned switch of regions keeps the old region's last voter until another replica there serves, or an operator stops it.
 
@@ -58,6 +61,7 @@ These have no entry in the known issues, since none is known to break a promise.
 - Simulator seeds 65 and 91016 missed their time for writes to be back, by 0.1 s in one run of 20 and by 0.4 s in one of 7. Seeds 30 and 7048 did so once. A seed does not fix the order of goroutines.
 - Five tests on real processes [fail on saturated cores](bugs/faulty-tests/margins-of-tests-on-processes.md), so `.ci/run` needs an idle machine.
 - The script in which one user floods writes has about 2 ms of margin. It failed two of fifteen runs after its fix, once on an overloaded machine and once for a cause that is not known.
+- `silence-leader` and `dark-zone` passed their gates, with 49,000 and 44,000 writes refused. Nobody looked into which replicas refused them.
 - A health check on a voter takes raft's lock. That was not measured with thousands of clients that watch gRPC's health service.
 - In `bench wide`, `crowded-swap` may be 12% slower than in the third release.
 - Longer batches while many clients connect (37461618) save 3% of CPU, and no gain in latency was shown.

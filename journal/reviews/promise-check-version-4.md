@@ -62,7 +62,20 @@ No assertion changed. [An earlier review](review-of-changed-tests.md) needed the
 In a first pass, on 16 cores with a load average of 100 to 250, three large cases could not finish their set-up or load. Each passed twice later.
 The case that times one user's flood passed in three runs of five. It failed in that first pass, and once on quiet cores beside a shared disk, where the median put took 75 ms and reads were not slowed. The disk is the likely cause, but that was not shown.
 
+## Again, after the last fix
+
+The last change to the server is 3acf9093. These runs have it, and fresh seeds.
+
+| Part | Size | Result |
+|---|---|---|
+| Torture, 8 runs | 233,397 reads, 72,990 writes, 147 swaps | Clean |
+| The probe, 4 runs | 127,225 answers, 38 faults, 76 swaps | Clean |
+| The simulator; the fuzzers; the cases | 200 seeds; 11; 82 | Clean |
+| `torture record` beside the Kubernetes fleet | 62,500 machines, on 16 cores | None wrong, and held |
+| Beside the proxied fleet | 250,000 | None wrong, and held |
+| Beside the direct fleet | 250,000 | None wrong, but **not held**: read p99 was 59 ms before the swap and 147 ms after. The host kept 1.5 processors waiting, and no read took over 327 ms |
+
 ## Not covered
 
-Separate machines, a real reboot, systemd, the arm64 build and the container image were not run. Nor was the recorder run beside the proxied or the direct fleet.
+Separate machines, a real reboot, systemd, the arm64 build and the container image were not run.
 The standby region, the move from etcd and the archive rest on the project's own tests.
