@@ -26,14 +26,16 @@ const (
 	Second Version = 2
 	// Third is the third release's.
 	Third Version = 3
-	// Fourth is that of the release after it.
+	// Fourth is the fourth release's.
 	Fourth Version = 4
+	// Fifth is that of the release after it.
+	Fifth Version = 5
 	// Oldest is the version of the oldest build that can run beside this one.
 	Oldest = Third
 	// Newest is the highest version that this build knows. A release raises it if
 	// it has a command, a file format or a message that the last would not understand.
 	// What a version brought is tied to that version's own name, never to this one.
-	Newest = Fourth
+	Newest = Fifth
 )
 
 // OrFirst returns v, or First if v was never set.

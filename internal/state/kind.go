@@ -41,7 +41,7 @@ const (
 	// This kind needs cluster version 3.
 	kindSpendRevision kind = 56
 
-	// Any higher kind needs cluster version 4.
+	// These need cluster version 4.
 	kindNameStore   kind = 64
 	kindEnrol       kind = 65
 	kindHoldVersion kind = 57
@@ -60,11 +60,15 @@ const (
 	kindListQuotas  kind = 94
 	kindHoldLeases  kind = 95
 	kindRegions     kind = 103
+
+	// Any higher kind needs cluster version 5.
 )
 
 // since returns the cluster version that brought the kind.
 func (k kind) since() compat.Version {
 	switch {
+	case k > kindRegions:
+		return compat.Fifth
 	case k > kindSpendRevision:
 		return compat.Fourth
 	case k > kindExtendSessions:

@@ -40,7 +40,8 @@ func (u *Upgrade) Hold() status.Hold {
 	if held, _ := state.VersionHeld(view); held { // an unreadable file stops the replica anyway
 		return status.HeldByCommand
 	}
-	if u.heldAt == u.replica.Store.Version().OrOldest() {
+	// A rise from below the held version could go past it.
+	if now := u.replica.Store.Version().OrOldest(); now == u.heldAt || now < u.heldAt && u.heldAt < compat.Newest {
 		return status.HeldByFlag
 	}
 	return ""

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -43,6 +44,39 @@ func TestHeldClusterGoesBackWholeAndIsThenFinished(t *testing.T) {
 		m.roll(m.current, reader, leader, wiped)
 		m.expectOperation(reader, true, "The upgrade is finished", "upgrade", "finish")
 		m.awaitVersion(compat.Newest, m.Nodes()...)
+	})
+	m.converged(m.Nodes()...)
+	m.neverDiffered(m.Nodes()...)
+	m.neverDoubted(m.Nodes()...)
+}
+
+// Promises: upgrade-2.
+func TestClusterBelowItsHeldVersionDoesNotRisePastIt(t *testing.T) {
+	m := startReleased(t, 1)
+	voter := m.Node(0)
+	m.must(voter.Terminate(m.within(patience)))
+	m.builds.Store(voter.Index, m.current)
+	m.startWith(voter, "--hold-cluster-version=4")
+	m.awaitLog(voter, "is held until")
+	m.expectVersion(compat.Third, voter)
+}
+
+// Promises: upgrade-2.
+func TestHeldClusterGoesBackToTheFourthRelease(t *testing.T) {
+	m := startBuild(t, clustertest.FourthRelease(t), 3, auditOften)
+	reader, leader, wiped := m.addReader(), m.Node(1), m.Node(2)
+	m.expectOperation(leader, true, "stays at version 4", "upgrade", "hold")
+	m.underLoad(torture.Load{Seed: 1, Rate: 200}, func() {
+		m.roll(m.current, reader, m.Node(0), leader, wiped)
+		m.lead(leader)
+		m.awaitLog(leader, "is held until")
+		m.must(wiped.Wipe())
+		m.run(wiped)
+		m.whole(wiped)
+		m.expectVersion(compat.Fourth, m.Nodes()...)
+
+		m.roll(m.released, leader, wiped, m.Node(0), reader)
+		m.awaitMetric(leader, audits, m.metric(leader, audits)+2)
 	})
 	m.converged(m.Nodes()...)
 	m.neverDiffered(m.Nodes()...)

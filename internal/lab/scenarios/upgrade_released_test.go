@@ -111,9 +111,18 @@ func (m *mixed) addReader() *node {
 
 // Promises: upgrade-1.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	upgradeUnderLoad(t, clustertest.ThirdRelease(t), compat.Third)
+}
+
+// Promises: upgrade-1.
+func TestRollingUpgradeFromTheFourthReleaseUnderLoad(t *testing.T) {
+	upgradeUnderLoad(t, clustertest.FourthRelease(t), compat.Fourth)
+}
+
+func upgradeUnderLoad(t *testing.T, released string, from compat.Version) {
 	for name, load := range map[string]torture.Load{"open": {Seed: 1, Rate: 400}, "with users": {Seed: 1, Rate: 400, User: "root", Password: rootPassword}} {
 		t.Run(name, func(t *testing.T) {
-			m := startReleased(t, 3, auditOften)
+			m := startBuild(t, released, 3, auditOften)
 			early, late := m.addReader(), m.addReader()
 			first, second, last := m.Node(0), m.Node(1), m.Node(2)
 			ids := m.memberIDs()
@@ -140,7 +149,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 				m.roll(m.current, early, first, second)
 				auditUnder(first)
 				m.awaitLog(first, "the cluster's version stays until")
-				m.expectVersion(compat.Third, m.Nodes()...)
+				m.expectVersion(from, m.Nodes()...)
 
 				// Until the version is raised, a replica can go back on its own disk.
 				m.roll(m.released, first, early)

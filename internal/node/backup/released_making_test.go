@@ -25,10 +25,11 @@ import (
 
 // TestMakingAReleasesSample adds a release's archive to testdata. After a release, list its build here and run:
 //
-//	go test -tags external ./internal/node/backup -run MakingAReleasesSample -record release-4
+//	go test -tags external ./internal/node/backup -run MakingAReleasesSample -record release-5
 func TestMakingAReleasesSample(t *testing.T) {
 	build := map[string]func(testing.TB) string{
 		"release-1": clustertest.FirstRelease, "release-2": clustertest.SecondRelease, "release-3": clustertest.ThirdRelease,
+		"release-4": clustertest.FourthRelease,
 	}[*record]
 	if build == nil {
 		t.Skip("only with -record and the name of a release")

@@ -23,7 +23,7 @@ import (
 // voters that were killed together, a backup, and a [testimony]. The first voter has all of the history
 // in its log, the second has part of it in its file, and the third was down for the last part.
 // TestMakingAReleasesSample made them. Never replace one; add another.
-var releases = []string{"release-1", "release-2", "release-3"}
+var releases = []string{"release-1", "release-2", "release-3", "release-4"}
 
 const releaseVoters = 3
 

@@ -13,6 +13,7 @@ const (
 	firstRelease  = "16c61bb"
 	secondRelease = "1a11b0e"
 	thirdRelease  = "9055fe2"
+	fourthRelease = "f7ed10af"
 )
 
 // FirstRelease returns the path of the first release's binary, built from the
@@ -32,6 +33,12 @@ func SecondRelease(t testing.TB) string {
 func ThirdRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, thirdRelease)
+}
+
+// FourthRelease is FirstRelease for the fourth release.
+func FourthRelease(t testing.TB) string {
+	t.Helper()
+	return release(t, fourthRelease)
 }
 
 func release(t testing.TB, commit string) string {
