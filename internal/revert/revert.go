@@ -3,8 +3,9 @@
 // Invariants:
 //
 //  1. Each write is conditional on its key being as it was at Plan.Seen, so no later change is overwritten.
-//  2. Memory grows only with the keys that were deleted after Plan.Seen.
+//  2. Memory grows only with the keys that others have changed after Plan.Seen.
 //  3. Running a plan again changes nothing more, so one that was interrupted can be finished.
+//  4. A write whose outcome is unknown is sent again only for the keys that the history shows untouched.
 package revert
 
 import (
@@ -96,12 +97,10 @@ type batch struct {
 // Run reports each change in key order, once it has been undone or skipped. After an
 // error, keys beyond the last one reported may have been put back too.
 func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report func(Change) error) error {
-	deleted, err := p.deletedLater(ctx, conn)
-	if err != nil {
-		return err
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	w, started := newWriter(conn), make(chan batch, batchesInFlight)
+	later := newLaterChanges(conn, p)
+	go later.run(ctx)
+	w, started := newWriter(conn, p, later), make(chan batch, batchesInFlight)
 	start := func(b batch) error {
 		b.done = make(chan error, 1)
 		select {
@@ -109,16 +108,13 @@ func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report fun
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		group.Go(func() error { b.done <- w.settle(ctx, b.changes, p.Write); return nil })
+		group.Go(func() error { b.done <- w.settle(ctx, b.changes); return nil })
 		return nil
 	}
 	group.Go(func() error {
 		defer close(started)
 		var b batch
 		err := p.compare(ctx, conn, func(c Change) error {
-			if c.Seen == nil && deleted[string(c.Key())] {
-				c.Skip = ChangedMeanwhile
-			}
 			size := 3*len(c.Key()) + len(c.Old.GetValue())
 			if len(b.changes) == batchKeys || len(b.changes) > 0 && b.bytes+size > batchBytes {
 				if err := start(b); err != nil {
@@ -140,6 +136,7 @@ func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report fun
 				return err
 			}
 			for _, c := range b.changes {
+				later.forget(c.Key())
 				if err := report(c); err != nil {
 					return err
 				}

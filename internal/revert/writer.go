@@ -17,21 +17,26 @@ import (
 // rememberedLeases bounds the cache of which leases are live.
 const rememberedLeases = 1 << 16
 
+var errSilent = errors.New("a replica has not answered a write for a minute, and may still apply it: " +
+	"find that replica with `swapline status`, and end its process before you go on")
+
 // A writer undoes changes, on any number of goroutines.
 type writer struct {
 	kv     pb.KVClient
 	leases pb.LeaseClient
+	plan   Plan
+	later  *laterChanges
 
 	mu   sync.Mutex
 	live map[int64]bool
 }
 
-func newWriter(conn grpc.ClientConnInterface) *writer {
-	return &writer{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), live: map[int64]bool{}}
+func newWriter(conn grpc.ClientConnInterface, p Plan, later *laterChanges) *writer {
+	return &writer{kv: pb.NewKVClient(conn), leases: pb.NewLeaseClient(conn), plan: p, later: later, live: map[int64]bool{}}
 }
 
-// settle marks the changes that must be skipped and, with write, undoes the rest.
-func (w *writer) settle(ctx context.Context, changes []Change, write bool) error {
+// settle marks the changes that must be skipped and, if the plan writes, undoes the rest.
+func (w *writer) settle(ctx context.Context, changes []Change) error {
 	var due []*Change
 	for i := range changes {
 		c := &changes[i]
@@ -40,11 +45,24 @@ func (w *writer) settle(ctx context.Context, changes []Change, write bool) error
 			return err
 		case !live:
 			c.Skip = LeaseEnded
-		case write && c.Skip == NotSkipped:
+		default:
 			due = append(due, c)
 		}
 	}
+	due, err := w.untouched(ctx, due, w.plan.Present)
+	if err != nil || !w.plan.Write {
+		return err
+	}
 	return w.undo(ctx, due)
+}
+
+// untouched returns the changes whose keys are still as they were at Plan.Seen, at a revision or later. It settles the others.
+func (w *writer) untouched(ctx context.Context, changes []*Change, revision int64) ([]*Change, error) {
+	untouched, touched, err := w.later.split(changes, revision)
+	for i := 0; err == nil && i < len(touched); i++ {
+		err = w.explain(ctx, touched[i], nil)
+	}
+	return untouched, err
 }
 
 func (w *writer) isLive(ctx context.Context, lease int64) (bool, error) {
@@ -74,17 +92,7 @@ func (w *writer) remember(lease int64, live bool) {
 // undo writes one transaction, in which each key has a condition of its own. If one
 // key or the size fails it all, as when a lease has just ended, it is done in halves.
 func (w *writer) undo(ctx context.Context, changes []*Change) error {
-	if len(changes) == 0 {
-		return nil
-	}
-	txn := new(pb.TxnRequest)
-	for _, c := range changes {
-		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: c.undoing()}})
-	}
-	if len(changes) == 1 {
-		txn = changes[0].undoing() // which passes the lowest --max-txn-ops
-	}
-	reply, err := call(ctx, w.kv.Txn, txn)
+	changes, reply, err := w.send(ctx, changes)
 	noLease := errors.Is(err, rpctypes.ErrGRPCLeaseNotFound)
 	tooLarge := errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCTooManyOps) ||
 		status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than")
@@ -102,7 +110,7 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 		changes[0].Skip = OverQuota
 	case tooLarge:
 		changes[0].Skip = TooLarge
-	case err != nil:
+	case err != nil || len(changes) == 0:
 		return err
 	case len(changes) == 1:
 		return w.explain(ctx, changes[0], reply)
@@ -118,8 +126,60 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 	return nil
 }
 
-// explain looks at a key whose condition failed. It may be as wanted already,
-// after a try whose reply was lost or an earlier run of the same plan.
+// send tries a transaction until it has an answer, and returns the changes that were left for the last try.
+func (w *writer) send(ctx context.Context, changes []*Change) (sent []*Change, reply *pb.TxnResponse, err error) {
+	tried := false
+	err = retry(ctx, func() (err error) {
+		if tried {
+			left, err := w.unwritten(ctx, changes)
+			if err != nil {
+				return err
+			}
+			changes = left
+		}
+		if tried = true; len(changes) > 0 {
+			reply, err = w.try(ctx, changes)
+		}
+		return err
+	})
+	return changes, reply, err
+}
+
+// unwritten returns the changes that neither a failed try nor another client has touched.
+// It gets its revision from a write that does nothing, since a read would pass a try that is in the log but not yet committed.
+func (w *writer) unwritten(ctx context.Context, changes []*Change) ([]*Change, error) {
+	never := Change{Seen: &mvccpb.KeyValue{Key: changes[0].Key(), ModRevision: -1}}
+	reply, err := call(ctx, w.kv.Txn, never.undoing())
+	if err != nil {
+		return nil, err
+	}
+	return w.untouched(ctx, changes, reply.Header.GetRevision())
+}
+
+// try sends one transaction. If that recreates a key, a silent replica is waited for and never passed over:
+// it could wake and write the key again, after a second try and a client's deletion.
+func (w *writer) try(ctx context.Context, changes []*Change) (*pb.TxnResponse, error) {
+	txn, limit, overdue := new(pb.TxnRequest), tryLimit, error(nil)
+	for _, c := range changes {
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: c.undoing()}})
+		if c.Action() == Recreate {
+			limit, overdue = patience, errSilent
+		}
+	}
+	if len(changes) == 1 {
+		txn = changes[0].undoing() // which passes the lowest --max-txn-ops
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, overdue)
+	defer cancel()
+	reply, err := w.kv.Txn(ctx, txn, anySize)
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		err = errSilent
+	}
+	return reply, err
+}
+
+// explain looks at a key that has changed, unless the outcome is a success.
+// It may be as wanted already, after a try whose reply was lost or an earlier run of the same plan.
 func (w *writer) explain(ctx context.Context, c *Change, outcome *pb.TxnResponse) error {
 	if outcome.GetSucceeded() {
 		return nil
