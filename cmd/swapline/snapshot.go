@@ -43,6 +43,11 @@ type missingWrites struct {
 	AllowMissingWrites bool `help:"Accept a storage file that was copied without its log, and so may lack the last writes."`
 }
 
+// beforeTheCut is for the commands that make a store of a backup.
+type beforeTheCut struct {
+	EtcdIsGone bool `help:"Accept data from before a migration's cut. Every member of that etcd must have stopped for good."`
+}
+
 // revisionChoice is for the commands that prepare a new cluster from an old one's data.
 type revisionChoice struct {
 	KeepRevision bool `xor:"revision" help:"Keep the revision and history, so that watches resume. Only for data that has every write that a client has seen."`
@@ -60,6 +65,7 @@ type snapshotRestoreCommand struct {
 	revisionChoice
 	lastState
 	missingWrites
+	beforeTheCut
 	Until         *string `placeholder:"POINT" help:"For an archive: a revision, or a time such as 2027-01-06T15:04:05Z (default: its newest point)."`
 	BumpRevision  uint64  `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool    `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
@@ -77,7 +83,7 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	opts := backup.Options{
-		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, Founders: founders, Store: c.StoreID,
+		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone, Founders: founders, Store: c.StoreID,
 		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision, LastStateOf: c.LastStateOf,
 	}
 	if c.isArchive() || c.Until != nil {
@@ -99,12 +105,13 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 type snapshotExportCommand struct {
 	snapshotFile
 	missingWrites
+	beforeTheCut
 	Target string `arg:"" help:"The snapshot to write, which must not exist."`
 }
 
 func (c *snapshotExportCommand) Run(ctx context.Context) error {
 	const etcdQuota = 2 << 30 // by default
-	mark, size, err := backup.Export(ctx, c.File, c.Target, backup.Options{SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites})
+	mark, size, err := backup.Export(ctx, c.File, c.Target, backup.Options{SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone})
 	if err != nil {
 		return fmt.Errorf("cannot export %s: %w", c.File, err)
 	}
@@ -135,6 +142,9 @@ func (c *snapshotStatusCommand) Run(ctx context.Context) error {
 	c.explainConfirmed()
 	if err := s.CheckRewritable(state.DefaultLimits); err != nil {
 		fmt.Fprintf(os.Stderr, "Swapline can serve every key, but could not write one again: %v.\n", err)
+	}
+	if s.Mirror {
+		fmt.Fprintln(os.Stderr, "It is from before a migration's cut, so a restore or an export needs --etcd-is-gone.")
 	}
 	switch c.WriteOut {
 	case "json":

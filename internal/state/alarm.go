@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -47,7 +48,7 @@ func checkAlarms(r backend.Reader, k kind, grows bool) error {
 	switch k {
 	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindSpendRevision, kindLeaseGrant, kindLeaseRevoke, kindExpire, kindMirrorChanges:
 	default:
-		return nil
+		return checkFrozenAccounts(r, k)
 	}
 	alarms, err := storedAlarms(r)
 	for _, a := range alarms {
@@ -60,6 +61,21 @@ func checkAlarms(r backend.Reader, k kind, grows bool) error {
 		if a.Alarm == pb.AlarmType_NOSPACE && grows {
 			err = rpctypes.ErrGRPCNoSpace
 		}
+	}
+	return err
+}
+
+// checkFrozenAccounts has CORRUPT stop changes of users and roles too, from cluster version 5.
+func checkFrozenAccounts(r backend.Reader, k kind) error {
+	if k < kindAuthEnable || k > kindRoleRevokePermission {
+		return nil
+	}
+	if version, err := ClusterVersion(r); err != nil || version < compat.Fifth {
+		return err
+	}
+	alarms, err := storedAlarms(r)
+	if slices.ContainsFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_CORRUPT }) {
+		return rpctypes.ErrGRPCCorrupt
 	}
 	return err
 }

@@ -104,7 +104,7 @@ func Found(b *backend.Batch, clusterID uint64, members []Member) error {
 			return err
 		}
 	}
-	if err := dropMigration(b); err != nil {
+	if err := RequireOwnStore(b); err != nil {
 		return err
 	}
 	b.Put(schema.MetaBucket, schema.ClusterKey, binary.BigEndian.AppendUint64(nil, clusterID))

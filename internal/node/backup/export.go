@@ -43,7 +43,12 @@ func Export(ctx context.Context, path, target string, opts Options) (mark backen
 		return mark, 0, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(work)) }()
-	image, err := settledImage(ctx, path, filepath.Join(work, "state"), opts)
+	s, err := openSource(ctx, path, opts.SkipHashCheck)
+	if err != nil {
+		return mark, 0, err
+	}
+	defer s.file.Close()
+	image, err := s.settle(ctx, filepath.Join(work, "state"), opts)
 	if err != nil {
 		return mark, 0, err
 	}
@@ -64,14 +69,9 @@ func Export(ctx context.Context, path, target string, opts Options) (mark backen
 	return mark, size + sha256.Size, vfs.SyncDir(stepSync, filepath.Dir(target))
 }
 
-// settledImage opens a copy of a backup, made in dir, that is verified, in today's format and free of jobs.
-func settledImage(ctx context.Context, path, dir string, opts Options) (*backend.Image, error) {
-	s, err := openSource(ctx, path, opts.SkipHashCheck)
-	if err != nil {
-		return nil, err
-	}
-	defer s.file.Close()
-	err = s.read(
+// settle opens a copy of a backup, made in dir, that is verified, in today's format and free of jobs.
+func (s *source) settle(ctx context.Context, dir string, opts Options) (*backend.Image, error) {
+	err := s.read(
 		func() error { return s.buildState(ctx, dir, opts) },
 		func(etcdFile) error { return errors.New("it is a snapshot of etcd already") })
 	if err != nil {
@@ -200,7 +200,7 @@ func (w *etcdWriter) keys(r backend.Reader) error {
 		w.put("meta", []byte("scheduledCompactRev"), revisionKey(mark.Floor, 0))
 		w.put("meta", []byte("finishedCompactRev"), revisionKey(mark.Floor, 0))
 	}
-	newest := max(mark.Floor, 1)
+	newest := int64(1)
 	err := state.Changes(r, func(kv *mvccpb.KeyValue, sub uint32) error {
 		newest = max(newest, kv.ModRevision)
 		key := revisionKey(kv.ModRevision, sub)
@@ -209,6 +209,10 @@ func (w *etcdWriter) keys(r backend.Reader) error {
 		}
 		return w.putMessage("key", key, kv)
 	})
+	if newest < mark.Floor { // etcdutl bumps from the last entry, whatever the floor, and marks a raised revision so itself
+		newest = mark.Floor
+		w.put("key", revisionKey(newest, 0), []byte{})
+	}
 	if err == nil && newest != max(mark.Revision, 1) { // etcd stores no revision but those of its changes and its floor
 		return fmt.Errorf("%w: it is at revision %d, and its history ends at %d", vfs.ErrDamaged, mark.Revision, newest)
 	}

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,6 +30,8 @@ type Status struct {
 	Size            int64  `json:"totalSize"`
 	Format          string `json:"format"`
 	AuthEnabled     bool   `json:"authEnabled"`
+	// Mirror is set for a backup from before a migration's cut, which needs [Options.EtcdIsGone].
+	Mirror bool `json:"mirror,omitempty"`
 	// largestPut is the largest request that would write a key of an etcd snapshot again, in bytes.
 	largestPut int
 }
@@ -40,7 +44,7 @@ func (s Status) CheckRewritable(limits state.Limits) error {
 	return nil
 }
 
-// Inspect checks a whole file and describes it. It refuses one that Restore would.
+// Inspect checks a whole file and describes the state that a restore gives. It refuses one that cannot be restored.
 func Inspect(ctx context.Context, path string, skipHashCheck bool) (Status, error) {
 	s, err := openSource(ctx, path, skipHashCheck)
 	if err != nil {
@@ -49,7 +53,7 @@ func Inspect(ctx context.Context, path string, skipHashCheck bool) (Status, erro
 	defer s.file.Close()
 	status := Status{Hash: binary.BigEndian.Uint32(s.digest), Size: s.size}
 	err = s.read(
-		func() error { return status.readBackup(ctx, path) },
+		func() error { return status.readBackup(ctx, s) },
 		func(f etcdFile) error { return status.readEtcd(ctx, f) })
 	if err != nil {
 		return Status{}, fmt.Errorf("cannot read %s: %w", path, err)
@@ -57,8 +61,8 @@ func Inspect(ctx context.Context, path string, skipHashCheck bool) (Status, erro
 	return status, nil
 }
 
-func (s *Status) readBackup(ctx context.Context, path string) (err error) {
-	image, err := backend.OpenFile(path)
+func (s *Status) readBackup(ctx context.Context, from *source) (err error) {
+	image, err := backend.OpenFile(from.file.Name())
 	if err != nil {
 		return err
 	}
@@ -66,9 +70,38 @@ func (s *Status) readBackup(ctx context.Context, path string) (err error) {
 	if err := image.Verify(ctx); err != nil {
 		return err
 	}
-	if err := state.RequireWhole(image); err != nil {
+	job, err := state.JobIn(image)
+	if err := cmp.Or(err, state.RequireWhole(image)); err != nil {
 		return err
 	}
+	if job == 0 {
+		return s.describe(ctx, image)
+	}
+	if err := s.describeAfterJob(ctx, from); err != nil {
+		return fmt.Errorf("it was taken during a large write, which must be finished in a copy under $TMPDIR: %w", err)
+	}
+	return nil
+}
+
+func (s *Status) describeAfterJob(ctx context.Context, from *source) (err error) {
+	work, err := os.MkdirTemp("", "swapline-status-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(work)) }()
+	image, err := from.settle(ctx, filepath.Join(work, "state"), Options{AllowMissingWrites: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.describe(ctx, image), image.Close())
+}
+
+func (s *Status) describe(ctx context.Context, image *backend.Image) error {
+	migration, err := state.MigrationOf(image)
+	if err := cmp.Or(err, state.RequireCopied(image)); err != nil {
+		return err
+	}
+	s.Mirror = migration.Mirrors()
 	all, err := state.Query(ctx, image, state.Server, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true})
 	if err != nil {
 		return err

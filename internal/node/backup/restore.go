@@ -25,6 +25,8 @@ type Options struct {
 	SkipHashCheck bool
 	// AllowMissingWrites accepts a storage file that was taken from its log without a seal.
 	AllowMissingWrites bool
+	// EtcdIsGone accepts a file from before a migration's cut, and makes it a store of its own.
+	EtcdIsGone bool
 	// By default the founding raises the revision and compacts there, so that
 	// clients never see it go back, and their watches end instead of resuming
 	// over a history that has changed. BumpRevision raises it by this much first.
@@ -190,6 +192,9 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	if err := FinishJob(ctx, h); err != nil {
 		return err
 	}
+	if err := unmirror(ctx, h, opts.EtcdIsGone); err != nil {
+		return err
+	}
 	if err := bump(h, opts.BumpRevision); err != nil {
 		return err
 	}
@@ -230,6 +235,20 @@ func (s *source) install(ctx context.Context, h *backend.Handle, opts Options) e
 func FinishJob(ctx context.Context, h *backend.Handle) error {
 	b := h.BeginLarge(ctx)
 	if err := cmp.Or(state.RequireCopied(b), state.FinishJob(b)); err != nil {
+		return err
+	}
+	return b.Commit()
+}
+
+// unmirror refuses a mirror, unless the operator has said that nothing else takes its writes.
+func unmirror(ctx context.Context, h *backend.Handle, etcdIsGone bool) error {
+	view := h.Pin()
+	err := state.RequireOwnStore(view)
+	if view.Release(); !etcdIsGone || !errors.Is(err, state.ErrBeforeTheCut) {
+		return err
+	}
+	b := h.BeginLarge(ctx)
+	if err := state.Unmirror(b); err != nil {
 		return err
 	}
 	return b.Commit()

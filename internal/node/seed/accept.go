@@ -74,6 +74,9 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 	if err := seedOrBlank(ctx, dir, datadir.Identity{Seed: &seed}, logger); err != nil {
 		return Accepted{}, err
 	}
+	if err := live.RequireOwnStore(); err != nil { // only now, as the log may have had the cut
+		return Accepted{}, err
+	}
 	cluster, mark, err := live.Origin()
 	return Accepted{Mark: mark, Cluster: cluster, Kept: dir.Kept()}, err
 }

@@ -7,3 +7,8 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 |---|---|---|
 | [revert-repeated-a-write](revert-repeated-a-write.md) | A repeat after a lost reply undid deletions | fixed |
 | [revert-preview](revert-preview.md) | The preview missed later puts | fixed |
+| [restored-mirror](restored-mirror.md) | A restored mirror made two stores | fixed |
+| [uncopied-leases](uncopied-leases.md) | Leased keys of a restored mirror never expired | fixed |
+| [status-during-a-job](status-during-a-job.md) | Status described the state before a job | fixed |
+| [export-of-a-raised-revision](export-of-a-raised-revision.md) | An export defeated etcd's bump | fixed |
+| [frozen-store-changed-users](frozen-store-changed-users.md) | A deleted user logged in to etcd | fixed |
