@@ -25,6 +25,9 @@ func (o *outcome) plain() Plain {
 			return plainPut
 		}
 	case *pb.TxnRequest:
+		if len(o.branch.ops) > int(plainPuts) {
+			return 0
+		}
 		for _, op := range o.branch.ops {
 			if put := op.GetRequestPut(); put == nil || put.PrevKv {
 				return 0
