@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/quota"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 func (s adminService) order(ctx context.Context, command state.Command, logged ...slog.Attr) (admin.None, error) {
@@ -51,12 +53,20 @@ func (s adminService) listQuotas(ctx context.Context, _ admin.None) (json.RawMes
 	if s.replica.Version() < state.QuotasSince { // a peer might not know the request
 		return nil, state.ErrNotUpgraded
 	}
-	reply, err := s.reads.Read(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), state.ListQuotas(), read.Linearizable)
-	if err != nil {
-		return nil, refusal.AsStatus(err)
+	ctx = memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim())
+	for {
+		reply, err := s.reads.Read(ctx, s.credential(ctx), state.ListQuotas(), read.Linearizable)
+		if err == nil {
+			return state.QuotaReport(reply), nil
+		}
+		if !errors.Is(err, state.ErrBehindJob) || !wait.Sleep(ctx, jobPoll) {
+			return nil, refusal.AsStatus(err)
+		}
 	}
-	return state.QuotaReport(reply), nil
 }
+
+// jobPoll is how often a list of quotas looks whether a job has ended.
+const jobPoll = 20 * time.Millisecond
 
 func (s adminService) holdLeases(ctx context.Context, d time.Duration) (admin.None, error) {
 	if err := state.CheckHold(d); err != nil {

@@ -46,7 +46,18 @@ func (c Command) MayBeJob() bool {
 
 // WaitsForJob reports whether the command could change what a job has read or been allowed.
 func (c Command) WaitsForJob() bool {
-	return c.MayBeJob() || c.Compacts() || c.kind() >= kindAuthEnable && c.kind() <= kindRoleRevokePermission
+	return c.MayBeJob() || c.Compacts() || c.limitsWrites() || c.kind() >= kindAuthEnable && c.kind() <= kindRoleRevokePermission
+}
+
+// limitsWrites reports whether the command is an alarm or a quota. Below version 5, one that is in the log passes a job.
+func (c Command) limitsWrites() bool { return c.kind() == kindAlarm || c.kind() == kindChangeQuota }
+
+func requireNoJob(r backend.Reader) error {
+	id, err := JobIn(r)
+	if err == nil && id != 0 {
+		return ErrBehindJob
+	}
+	return err
 }
 
 // AsJob returns a copy of the command that begins a job, however little work it is.
@@ -64,10 +75,13 @@ func (u *update) admit(cmd Command, e *envelope) error {
 	if !cmd.WaitsForJob() {
 		return nil
 	}
-	if id, err := JobIn(u.r); err != nil {
+	if cmd.limitsWrites() {
+		if version, err := ClusterVersion(u.r); err != nil || version < compat.Fifth {
+			return err
+		}
+	}
+	if err := requireNoJob(u.r); err != nil {
 		return err
-	} else if id != 0 {
-		return ErrBehindJob
 	}
 	flagged := cmd.MayBeJob() && cmd[2]&flagJob != 0
 	if e.kind == kindPut && !flagged {

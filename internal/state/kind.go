@@ -24,6 +24,7 @@ const (
 	kindCompact     kind = 8
 	kindLeaseGrant  kind = 9
 	kindLeaseRevoke kind = 10
+	kindAlarm       kind = 13
 	kindAudit       kind = 14
 	kindAuthEnable  kind = 16
 
@@ -89,7 +90,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindLeaseRevoke: {&pb.LeaseRevokeRequest{}, &pb.LeaseRevokeResponse{}},
 	11:              {&pb.LeaseTimeToLiveRequest{}, &pb.LeaseTimeToLiveResponse{}},
 	12:              {&pb.LeaseLeasesRequest{}, &pb.LeaseLeasesResponse{}},
-	13:              {&pb.AlarmRequest{}, &pb.AlarmResponse{}},
+	kindAlarm:       {&pb.AlarmRequest{}, &pb.AlarmResponse{}},
 	kindAudit:       {&pb.HashRequest{}, &pb.HashResponse{}},
 	15:              {&pb.HashKVRequest{}, &pb.HashKVResponse{}},
 	kindAuthEnable:  {&pb.AuthEnableRequest{}, &pb.AuthEnableResponse{}},

@@ -106,32 +106,39 @@ func (j quotaJudge) checkPut(put *pb.PutRequest) error {
 // remains are what a transaction's branch leaves behind.
 type remains struct {
 	puts    []*pb.PutRequest // the last of each key, unless that is then deleted
-	seen    map[string]bool
 	deleted schema.SpanSet
 }
 
 func remainsOf(b branch) *remains {
-	left := &remains{seen: map[string]bool{}}
-	left.add(b)
-	return left
-}
-
-// add goes through a branch backwards.
-func (r *remains) add(b branch) {
-	nested := len(b.nested)
-	for _, op := range slices.Backward(b.ops) {
-		switch op := op.Request.(type) {
-		case *pb.RequestOp_RequestPut:
-			if key := op.RequestPut.Key; !r.seen[string(key)] && !r.deleted.Holds(key) {
-				r.puts, r.seen[string(key)] = append(r.puts, op.RequestPut), true
+	var (
+		ops  []*pb.RequestOp
+		keys [][]byte
+	)
+	_ = b.each(func(op *pb.RequestOp) error {
+		if ops = append(ops, op); op.GetRequestPut() != nil {
+			keys = append(keys, op.GetRequestPut().Key)
+		}
+		return nil
+	})
+	var (
+		left    remains
+		deleted []schema.Span
+	)
+	later := newCoverage(keys)
+	for _, op := range slices.Backward(ops) {
+		switch req := requestOf(op).(type) {
+		case *pb.PutRequest:
+			if later.claim(req.Key) {
+				left.puts = append(left.puts, req)
 			}
-		case *pb.RequestOp_RequestDeleteRange:
-			r.deleted.Add(schema.SpanOf(op.RequestDeleteRange.Key, op.RequestDeleteRange.RangeEnd))
-		case *pb.RequestOp_RequestTxn:
-			nested--
-			r.add(b.nested[nested])
+		case *pb.DeleteRangeRequest:
+			s := schema.SpanOf(req.Key, req.RangeEnd)
+			deleted = append(deleted, s)
+			later.addSpan(s, 1)
 		}
 	}
+	left.deleted = schema.SetOf(deleted)
+	return &left
 }
 
 // check refuses a branch that, taken as a whole, would grow a prefix past its quota.
@@ -207,15 +214,25 @@ type (
 )
 
 // ListQuotas returns the request for a [quota.Report], which [Query] answers from [QuotasSince].
+// During a job it ends in [ErrBehindJob].
 func ListQuotas() proto.Message { return new(quotaListRequest) }
 
 // QuotaReport returns the JSON in the reply to [ListQuotas].
 func QuotaReport(reply proto.Message) []byte { return []byte(reply.(*quotaListResponse).Value) }
 
-func (q *query) listQuotas() (_ *quotaListResponse, err error) {
+// settledIndex returns the index for a read that adds up its weights. During a job, those belong to no revision.
+func (q *query) settledIndex() (backend.Counter, error) {
 	counter, ok := q.r.(backend.Counter)
 	if !ok {
 		return nil, schema.ErrUnknownRequest
+	}
+	return counter, requireNoJob(q.r)
+}
+
+func (q *query) listQuotas() (_ *quotaListResponse, err error) {
+	counter, err := q.settledIndex()
+	if err != nil {
+		return nil, err
 	}
 	rates, err := quota.LoadRates(q.r)
 	if err != nil {

@@ -65,8 +65,8 @@ func EachKey(req proto.Message, visit func(key []byte, writes bool) bool) bool {
 
 // tryWrite returns the refusal for a put or a transaction that has no room under the quotas.
 func (q *query) tryWrite(req proto.Message) error {
-	counter, counts := q.r.(backend.Counter)
-	if job, err := JobIn(q.r); err != nil || job != 0 || !counts { // the index has a job's hidden changes
+	counter, err := q.settledIndex()
+	if err != nil {
 		return schema.ErrUnknownRequest
 	}
 	txn, _ := req.(*pb.TxnRequest)

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"maps"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
@@ -16,15 +14,10 @@ func (l Limits) Validate(req proto.Message) error {
 	if err := validateWithin(req, l.TxnOps); err != nil {
 		return err
 	}
-	t, ok := req.(*pb.TxnRequest)
-	if !ok {
-		return nil
+	if t, ok := req.(*pb.TxnRequest); ok {
+		return checkDuplicates(t)
 	}
-	if _, err := footprintOf(t.Success); err != nil {
-		return err
-	}
-	_, err := footprintOf(t.Failure)
-	return err
+	return nil
 }
 
 // validateShape is the part of Validate that Apply and Query depend on, and so
@@ -110,69 +103,6 @@ func requestOf(op *pb.RequestOp) proto.Message {
 		return op.RequestDeleteRange
 	case *pb.RequestOp_RequestTxn:
 		return op.RequestTxn
-	}
-	return nil
-}
-
-// A footprint is what a list of operations may write.
-type footprint struct {
-	puts    map[string]struct{}
-	deletes schema.SpanSet
-}
-
-// footprintOf refuses a key that is put twice, or put and deleted. It lets
-// through the same cases as etcd: a deletion with an open end, and a nested
-// deletion that follows a nested put. So a key can change twice in a revision.
-func footprintOf(ops []*pb.RequestOp) (footprint, error) {
-	f := footprint{puts: map[string]struct{}{}}
-	for _, op := range ops {
-		if del := op.GetRequestDeleteRange(); del != nil && !schema.IsOpenEnd(del.RangeEnd) {
-			f.deletes.Add(schema.SpanOf(del.Key, del.RangeEnd))
-		}
-	}
-	for _, op := range ops {
-		if t := op.GetRequestTxn(); t != nil {
-			if err := f.addTxn(t); err != nil {
-				return f, err
-			}
-		}
-	}
-	for _, op := range ops {
-		if put := op.GetRequestPut(); put != nil {
-			if err := f.addPut(put.Key); err != nil {
-				return f, err
-			}
-		}
-	}
-	return f, nil
-}
-
-func (f *footprint) addPut(key []byte) error {
-	if _, twice := f.puts[string(key)]; twice || f.deletes.Holds(key) {
-		return rpctypes.ErrGRPCDuplicateKey
-	}
-	f.puts[string(key)] = struct{}{}
-	return nil
-}
-
-// addTxn adds both branches of t. They may overlap, as only one will run.
-func (f *footprint) addTxn(t *pb.TxnRequest) error {
-	success, err := footprintOf(t.Success)
-	if err != nil {
-		return err
-	}
-	failure, err := footprintOf(t.Failure)
-	if err != nil {
-		return err
-	}
-	maps.Copy(success.puts, failure.puts)
-	for key := range success.puts {
-		if err := f.addPut([]byte(key)); err != nil {
-			return err
-		}
-	}
-	for _, s := range append(success.deletes, failure.deletes...) {
-		f.deletes.Add(s)
 	}
 	return nil
 }

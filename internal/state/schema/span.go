@@ -52,7 +52,16 @@ func (s Span) reaches(end []byte) bool {
 // A SpanSet is a set of keys, as sorted spans that neither overlap nor touch.
 type SpanSet []Span
 
-// Add merges s into the set.
+// SetOf returns the keys of any number of spans, which it sorts.
+func SetOf(spans []Span) (set SpanSet) {
+	slices.SortFunc(spans, func(a, b Span) int { return bytes.Compare(a.From, b.From) })
+	for _, s := range spans {
+		set.Add(s)
+	}
+	return set
+}
+
+// Add merges s into the set. It moves all later spans, so many are for [SetOf].
 func (set *SpanSet) Add(s Span) {
 	if s.Empty() {
 		return

@@ -15,14 +15,17 @@
 | [ignore-value-unbounded-in-an-upgrade](ignore-value-unbounded-in-an-upgrade.md) | During an upgrade from the first release, one transaction could copy without limit | replaced |
 | [keepalives-lost-behind-revoked-lease](keepalives-lost-behind-revoked-lease.md) | A lease that another client revoked took its holder's others with it | replaced |
 | [keepalives-wait-beside-a-first-release-follower](keepalives-wait-beside-a-first-release-follower.md) | Keep-alives waited for a long write under an upgraded leader, at cluster version 1 | replaced |
+| [large-write-passes-alarm-and-quota](large-write-passes-alarm-and-quota.md) | A large write applied after an alarm or a quota that forbade it | fixed |
 | [lease-expires-as-the-write-that-held-its-holder-ends](lease-expires-as-the-write-that-held-its-holder-ends.md) | A lease expired as the write that had held its holder up ended | replaced |
 | [leases-lost-on-handover-with-backlog](leases-lost-on-handover-with-backlog.md) | A new leader with a backlog lost renewed leases | fixed |
 | [login-at-a-replica-with-no-reserve](login-at-a-replica-with-no-reserve.md) | A login waited for a long write at a replica with no reserve | replaced |
 | [login-waits-for-a-long-write](login-waits-for-a-long-write.md) | A login during a long write lost the lease | fixed |
 | [long-write-prolongs-later-leases](long-write-prolongs-later-leases.md) | A long write prolonged leases that were granted after it | replaced |
 | [long-write-with-an-old-leader-or-no-token](long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token | replaced |
+| [many-deletions-beside-a-quota-stop-the-cluster](many-deletions-beside-a-quota-stop-the-cluster.md) | With any quota set, one transaction of many deletions stopped every replica | fixed |
 | [many-leases-on-one-stream-lost-in-long-write](many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write | replaced |
 | [old-leaders-long-write-costs-leases](old-leaders-long-write-costs-leases.md) | A long write of the third release cost leases at upgraded replicas | open in part |
+| [quota-list-shows-half-a-deletion](quota-list-shows-half-a-deletion.md) | `swapline quota list` showed a part of one large deletion | fixed |
 | [read-replica-refuses-behind-a-long-command](read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command | replaced |
 | [reads-stop-behind-queued-long-writes](reads-stop-behind-queued-long-writes.md) | Queued long writes stopped reads on every replica | replaced |
 | [reads-stop-on-leader-change-in-long-write](reads-stop-on-leader-change-in-long-write.md) | Reads stopped for a whole long command if the leader changed | replaced |
@@ -36,3 +39,4 @@
 | [revoking-one-lease-loses-others](revoking-one-lease-loses-others.md) | Revoking one lease during a long write lost its client's others | replaced |
 | [run-of-long-writes-puts-off-expiries](run-of-long-writes-puts-off-expiries.md) | A run of long writes put every expiry off | fixed |
 | [steps-crowd-out-keepalives](steps-crowd-out-keepalives.md) | On a starved leader, steps took the applier from keep-alives | replaced |
+| [stranger-txn-takes-a-core-for-long](stranger-txn-takes-a-core-for-long.md) | One transaction with no login kept a core busy for over half a minute | fixed |
