@@ -2,8 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -37,29 +39,47 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	return reply, err
 }
 
-// checkPassword holds no view while it waits or hashes, unless it has to go through a peer.
+// checkPassword holds no view while it waits or hashes, and nothing of the gate's while it waits for other replicas.
 func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthenticateRequest) (reply *pb.AuthenticateResponse, err error) {
-	credential := s.credential(ctx)
-	view, err := s.reads.PinLinearizable(ctx)
-	if err != nil {
-		return nil, refusal.AsStatus(err)
-	}
-	if view == nil {
+	attempt, revision, err := s.beginLogin(ctx, login)
+	if errors.Is(err, errNoLookUps) {
 		err = s.gate.CheckBy(ctx, login.Name, func(ctx context.Context) (err error) {
 			reply, err = query[*pb.AuthenticateResponse](ctx, s.server, login, read.Linearizable)
 			return err
 		})
 		return reply, err
 	}
-	attempt, err := auth.BeginLogin(view, credential, login)
-	revision := view.Mark().Revision
-	if view.Release(); err == nil {
+	if err == nil {
 		err = s.gate.Check(ctx, login.Name, attempt)
 	}
 	if err != nil {
 		return nil, refusal.AsStatus(err)
 	}
 	return &pb.AuthenticateResponse{Header: s.header(revision), Token: attempt.Answer}, nil
+}
+
+var errNoLookUps = errors.New("the peer's release can only judge a whole login")
+
+// beginLogin looks a login up in the file, or through a peer if that is behind.
+func (s authService) beginLogin(ctx context.Context, login *pb.InternalAuthenticateRequest) (attempt auth.Attempt, revision int64, _ error) {
+	credential := s.credential(ctx)
+	view, err := s.reads.PinLinearizable(ctx)
+	if err != nil {
+		return attempt, 0, err
+	}
+	if view != nil {
+		defer view.Release()
+		attempt, err = auth.BeginLogin(view, credential, login)
+		return attempt, view.Mark().Revision, err
+	}
+	found, err := query[*pb.AuthenticateResponse](ctx, s.server, auth.LookUp(login), read.Linearizable)
+	if errors.Is(err, rpctypes.ErrGRPCAuthFailed) && login.Name != "" {
+		return attempt, 0, errNoLookUps
+	} else if err != nil {
+		return attempt, 0, err
+	}
+	attempt, err = auth.AttemptIn(found, login)
+	return attempt, found.Header.Revision, err
 }
 
 // postponeLogin returns the error for a login that may work later. etcd's Go client

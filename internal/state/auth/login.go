@@ -26,8 +26,11 @@ func Login(req *pb.AuthenticateRequest) *pb.InternalAuthenticateRequest {
 	return &pb.InternalAuthenticateRequest{Name: req.Name, Password: req.Password}
 }
 
-// Authenticate answers the request made by [Login].
+// Authenticate answers the request made by [Login] or [LookUp].
 func Authenticate(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequest, header *pb.ResponseHeader) (*pb.AuthenticateResponse, error) {
+	if req.SimpleToken != "" {
+		return answerLookUp(r, c, req, header)
+	}
 	attempt, err := BeginLogin(r, c, req)
 	if err != nil {
 		return nil, err
@@ -48,7 +51,7 @@ type Attempt struct {
 
 	hash     []byte
 	password string
-	proven   bool // by Held
+	proven   bool // by Held, or to the peer that looked it up
 }
 
 // BeginLogin looks up all that a login depends on, and hashes nothing. etcd's client

@@ -9,4 +9,5 @@
 | [fleet-queues-at-first-restart-after-upgrade](fleet-queues-at-first-restart-after-upgrade.md) | A fleet with passwords queued for bcrypt at the first restart after an upgrade | open |
 | [holders-of-one-password-each-hash-it](holders-of-one-password-each-hash-it.md) | Holders of one password each had it hashed, and lost leases in an upgrade | fixed |
 | [leases-end-while-logins-queue](leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in | open in part |
+| [logins-pass-one-at-a-time-at-a-lagging-replica](logins-pass-one-at-a-time-at-a-lagging-replica.md) | A lagging replica took logins one at a time, and renewed leases ended | fixed |
 | [wrong-passwords-lock-out-valid-clients](wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in | fixed |
