@@ -75,6 +75,7 @@ func (o *handout) share(f *feed, members []*watcher) {
 		}
 		*to.messages = append(*to.messages, m)
 		to.room, to.bytes = to.room-m.bytes, to.bytes+m.bytes
+		w.lastEvent = f.runs[past-1].revision
 		w.heard, o.responses, o.events = true, o.responses+1, o.events+p.events
 	}
 	p.seal()

@@ -70,14 +70,15 @@ func (s *Stream) sendAway(reason error) {
 
 // A client resumes after the last revision that it was told of, which for a quiet
 // key was compacted long ago. One that has been told of none resumes too early. So
-// progress comes before a stream is ended, for all watchers that can take it.
+// progress comes before a stream is ended, for all watchers that can take it. One that has had an
+// event at that revision needs none, and Go clients before 3.4.25 and 3.5.8 would ask for the event again.
 func (s *Stream) tellWhereToResume() {
 	for _, w := range s.watchers {
 		reached := min(w.cursor()-1, s.hub.head())
 		if w.next > w.firstProgress { // a watch from now is owed nothing up to its start, which the head may lack
 			reached = max(reached, w.firstProgress)
 		}
-		if w.firstProgress <= reached && (w.wantsProgress || s.out.sink.Resumes()) {
+		if w.firstProgress <= reached && w.lastEvent < reached && (w.wantsProgress || s.out.sink.Resumes()) {
 			s.reply(newResponse(w.id, reached))
 		}
 	}

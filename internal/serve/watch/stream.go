@@ -67,7 +67,8 @@ type watcher struct {
 	id     int64
 	// Nothing before next is still to be delivered, nor anything before its cohort's cursor.
 	next                               int64
-	heard                              bool // has had events since the last periodic progress
+	lastEvent                          int64 // the revision of the last that was queued
+	heard                              bool  // has had events since the last periodic progress
 	oneKey, mayFragment, wantsProgress bool
 	outside                            bool // the file lacks some of its keys
 

@@ -10,3 +10,4 @@
 | [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
 | [node-refusal-livelock](node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever | fixed |
 | [node-repeats-a-write-whose-reply-is-dropped](node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped | open in part |
+| [older-go-client-hears-an-event-twice](older-go-client-hears-an-event-twice.md) | Each clean stop had older Go clients hear the last event twice | fixed |
