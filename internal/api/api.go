@@ -143,6 +143,7 @@ type server struct {
 	limits         state.Limits
 	clientCertAuth bool
 	streams        *streams
+	proxies        clients.Proxies
 	observer       observer
 	stopping       atomic.Bool
 	log            *slog.Logger

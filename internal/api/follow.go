@@ -89,5 +89,6 @@ func (s innerSink) Begin(*pb.WatchResponse, int) error          { return nil }
 func (s innerSink) End(error)                                   { s.stop() }
 func (s innerSink) Resumes() bool                               { return false }
 func (s innerSink) HearsRefusals() bool                         { return true }
+func (s innerSink) HearsOnlyCompaction() bool                   { return false }
 func (s innerSink) Credential() state.Credential                { return s.server.credentialOf(s.call) }
 func (s innerSink) AccountIn(pool *memory.Pool) *memory.Account { return s.call.AccountIn(pool) }

@@ -52,6 +52,7 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {
+			s.proxies.Note(call.Client(), request)
 			watches.Handle(stream.Context(), request)
 		}
 		if errors.Is(err, io.EOF) {
@@ -172,6 +173,8 @@ func (s watchSink) End(err error) { s.call.End(refusal.AsStatus(err)) }
 func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
 
 func (s watchSink) HearsRefusals() bool { return !clients.Of(s.call).MissesRefusedWatches }
+
+func (s watchSink) HearsOnlyCompaction() bool { return s.server.proxies.Has(s.call.Client()) }
 
 func (s watchSink) AccountIn(pool *memory.Pool) *memory.Account { return s.call.AccountIn(pool) }
 

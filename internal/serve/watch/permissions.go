@@ -97,7 +97,17 @@ func (w *watcher) permitted(rights auth.Permissions) error {
 }
 
 // refuse answers a create that has failed.
-func (s *Stream) refuse(response *pb.WatchResponse, why error) {
+func (s *Stream) refuse(w *watcher, response *pb.WatchResponse, why error) {
+	if w.wantsProgress && s.out.sink.HearsOnlyCompaction() { // a proxy asks for progress on all but its own watch
+		response.WatchId = s.freeID()
+		end := newResponse(response.WatchId, response.Header.Revision)
+		// Whoever watches again from this revision misses nothing, and hears nothing twice.
+		end.Canceled, end.CancelReason, end.CompactRevision = true, why.Error(), max(w.next, 1)
+		response.Header.Revision = min(response.Header.Revision, end.CompactRevision-1)
+		s.reply(response)
+		s.reply(end)
+		return
+	}
 	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Permissions{}) && s.out.sink.Resumes() {
 		// The token has expired since the stream opened. The client logs in again for a new stream, and repeats the create there.
 		s.move()

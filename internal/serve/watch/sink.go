@@ -25,6 +25,8 @@ type Sink interface {
 	Resumes() bool
 	// HearsRefusals reports whether the client would notice a refused create, and go on with its other watches.
 	HearsRefusals() bool
+	// HearsOnlyCompaction reports whether the client is a proxy that tells its own clients of no other end of a watch.
+	HearsOnlyCompaction() bool
 	// Credential returns the stream's credential as it stands now, which counts as a use of its token.
 	Credential() state.Credential
 	// AccountIn returns the account that all streams of the client's connection share.

@@ -111,7 +111,7 @@ func (s *Stream) create(judged permit, request *pb.WatchCreateRequest) {
 	response.Created = true
 	w := s.newWatcher(request, now)
 	if err := s.mayCreate(judged, w); err != nil {
-		s.refuse(response, err)
+		s.refuse(w, response, err)
 		return
 	}
 	sure, err := s.authorize(judged, w)
