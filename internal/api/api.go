@@ -122,6 +122,7 @@ func Serve(ctx context.Context, opts Options) error {
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportTimeout)
 	defer cancel()
 	s.tokens.Flush(last)
+	s.withdrawals.close(last)
 	return err
 }
 
@@ -144,13 +145,14 @@ type server struct {
 	clientCertAuth bool
 	streams        *streams
 	proxies        clients.Proxies
+	withdrawals    *withdrawals
 	observer       observer
 	stopping       atomic.Bool
 	log            *slog.Logger
 }
 
 func newServer(opts Options) *server {
-	return &server{
+	s := &server{
 		replica:        opts.Replica,
 		reads:          opts.Replica.Reads(),
 		guard:          opts.Replica.Guard(),
@@ -162,6 +164,8 @@ func newServer(opts Options) *server {
 		log:            opts.Logger,
 		observer:       observer{activity.NewLog(opts.Logger), opts.ClientCertAuth, opts.Replica.PinLocal},
 	}
+	s.withdrawals = newWithdrawals(s)
+	return s
 }
 
 func (s *server) register(registrar *rpc.Server, opts Options) {

@@ -183,7 +183,8 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 
 // contend puts the caller's key, and returns once it is the oldest. It fails with lost if the key goes meanwhile.
 func (s lockService) contend(ctx context.Context, name []byte, lease int64, value []byte, lost error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
-	if lease == 0 {
+	private := lease == 0
+	if private {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
 			return nil, nil, err
@@ -202,10 +203,10 @@ func (s lockService) contend(ctx context.Context, name []byte, lease int64, valu
 	if own.Rev = entered.Header.Revision; !entered.Succeeded {
 		own.Rev = entered.Responses[1].GetResponseRange().Kvs[0].CreateRevision
 	}
-	c := contender{key: own, putAt: entered.Header.Revision}
+	c := contender{key: own, putAt: entered.Header.Revision, private: private}
 	header, err := s.awaitTurn(ctx, &c, lost)
 	if err != nil {
-		s.withdraw(ctx, c)
+		s.withdrawals.start(rpc.StreamOf(ctx), c)
 	}
 	return own, header, err
 }
@@ -215,13 +216,20 @@ type contender struct {
 	key   *v3electionpb.LeaderKey
 	putAt int64            // the revision at which this call wrote it
 	ahead *mvccpb.KeyValue // the key that it last waited for, if any
+	// private is set if the lease was granted for this call, so that no other knows it.
+	private bool
+}
+
+// look asks for the youngest key that is older than the contender's, if that is still there.
+func (c *contender) look() *pb.TxnRequest {
+	older := contenders(c.key.Name, pb.RangeRequest_DESCEND)
+	older.MaxCreateRevision, older.KeysOnly = c.key.Rev-1, true
+	return ifCreatedAt(c.key.Key, c.key.Rev, rangeOp(older))
 }
 
 // awaitTurn waits for each older key to go, the youngest first, so that a release wakes one waiter.
 func (s lockService) awaitTurn(ctx context.Context, c *contender, lost error) (*pb.ResponseHeader, error) {
-	older := contenders(c.key.Name, pb.RangeRequest_DESCEND)
-	older.MaxCreateRevision, older.KeysOnly = c.key.Rev-1, true
-	look := ifCreatedAt(c.key.Key, c.key.Rev, rangeOp(older))
+	look := c.look()
 	for {
 		seen, err := patiently[*pb.TxnResponse](ctx, s.server, look)
 		if err != nil {
@@ -240,23 +248,6 @@ func (s lockService) awaitTurn(ctx context.Context, c *contender, lost error) (*
 			return nil, err
 		}
 	}
-}
-
-// withdraw takes back the key of a call that failed, unless another call with that lease may have been told that it holds.
-// A later one has written the key again. An earlier one was told nothing while an older key is left.
-func (s lockService) withdraw(ctx context.Context, c contender) {
-	leave := ifCreatedAt(c.key.Key, c.key.Rev, deleteOp(c.key.Key))
-	leave.Compare = append(leave.Compare, &pb.Compare{Key: c.key.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.putAt}})
-	if c.putAt != c.key.Rev {
-		if c.ahead == nil {
-			return
-		}
-		leave.Compare = append(leave.Compare, createdAt(c.ahead.Key, c.ahead.CreateRevision))
-	}
-	lasting, cancel := pastCaller(ctx)
-	defer cancel()
-	// It goes past the guard, whose refusal would keep everyone else waiting. If it fails, the lease ends the key.
-	_, _ = s.replica.Requests().Commit(lasting, s.credential(ctx), leave)
 }
 
 // pastCaller returns a context in which a write finishes even if the caller has left.

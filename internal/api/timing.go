@@ -57,6 +57,12 @@ const (
 	contenderWriteTimeout = 5 * time.Second
 )
 
+// For withdraw.go.
+const (
+	// withdrawalPause is the longest between two tries.
+	withdrawalPause = time.Second
+)
+
 // For metadata.go.
 const (
 	// tokenWait is how long a write waits for a starting replica to learn its token's age. It is under most

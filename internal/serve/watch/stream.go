@@ -82,6 +82,9 @@ type watcher struct {
 	holder        *holder // nil while authentication is off
 }
 
+// Pool is the memory for watchers, and for other calls that may wait for any time.
+func (h *Hub) Pool() *memory.Pool { return h.watcherPool }
+
 // Open starts a stream. The caller passes it each request, and closes it.
 func (h *Hub) Open(sink Sink) *Stream {
 	s := &Stream{hub: h, account: sink.AccountIn(h.watcherPool), watchers: map[int64]*watcher{}}

@@ -13,6 +13,7 @@
 | [client-with-password-stays-at-cut-off-endpoint](client-with-password-stays-at-cut-off-endpoint.md) | A client with a password never left the cut-off one of two endpoints | fixed |
 | [cut-off-replica-ends-streams-too-soon](cut-off-replica-ends-streams-too-soon.md) | A cut-off replica ended streams sooner than promised | fixed |
 | [leader-cut-off-as-it-is-elected](leader-cut-off-as-it-is-elected.md) | A voter that was cut off just after an election kept its lease holders for 2 s | replaced |
+| [lock-waiter-that-left-keeps-the-lock](lock-waiter-that-left-keeps-the-lock.md) | A waiter that hung up at a cut-off replica kept its key, and later held the lock | fixed |
 | [longer-path-passes-for-a-cut](longer-path-passes-for-a-cut.md) | A path that had just grown longer passed for a cut | fixed |
 | [new-watch-hangs-without-a-read-index](new-watch-hangs-without-a-read-index.md) | A new watch hung at a replica that borrowed events but got no read index | fixed |
 | [sending-away-delays-others-behind-a-proxy](sending-away-delays-others-behind-a-proxy.md) | Sending a client away delayed others behind a proxy | fixed |
