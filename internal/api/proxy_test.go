@@ -21,8 +21,8 @@ func TestANewPasswordSilencesNoWatchBehindEtcdsProxy(t *testing.T) {
 	n, address := h.Node(0), clustertest.FreeAddress(t)
 	h.enableAuth(h.client(n))
 	proxy := exec.CommandContext(h.ctx, "etcd", "grpc-proxy", "start", "--endpoints", n.ClientURL, "--listen-addr", address, "--data-dir", t.TempDir())
-	exited := must(cluster.StartChild(proxy, nil))
-	t.Cleanup(func() { <-exited })
+	h.expect("start the proxy", proxy.Start(), nil)
+	t.Cleanup(func() { _ = proxy.Wait() })
 	watch := func(user string) clientv3.WatchChan {
 		return h.watch(h.clientWith(clientv3.Config{Endpoints: []string{address}, Username: user, Password: password}), "mine/"+user)
 	}

@@ -37,7 +37,6 @@ func startDeparture(t *testing.T) departure {
 	return d
 }
 
-// Promises: gateway-5.
 func TestAWaiterThatLeftACutOffReplicaLosesItsKeyAfterwards(t *testing.T) {
 	d := startDeparture(t)
 	time.Sleep(6 * time.Second) // longer than one write is tried

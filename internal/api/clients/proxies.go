@@ -15,7 +15,7 @@ const (
 	proxyMemory = time.Minute
 )
 
-// Proxies knows the connections of etcd's grpc-proxy, whose headers are those of any Go client. The zero value is ready for concurrent use.
+// Proxies knows the connections of etcd's grpc-proxy, whose headers do not tell it apart. The zero value is ready for concurrent use.
 type Proxies struct {
 	mu            sync.Mutex
 	recent, older map[string]bool

@@ -66,11 +66,8 @@ func TestAMovedStreamWithABacklogStillTellsItsQuietWatcherWhereToResume(t *testi
 		case <-time.After(500 * time.Millisecond): // the client is taking a large event
 		}
 		c.expect("3 PUT busy=2")
-		told := map[int64]int64{}
-		for range 2 {
-			progress := c.next()
-			told[progress.WatchId] = progress.Header.Revision
-		}
+		progress := c.next()
+		told := map[int64]int64{progress.WatchId: progress.Header.Revision}
 		if err := c.awaitEnd(); told[quiet] != 3 || !errors.Is(err, ErrResume) {
 			t.Errorf("the watchers were told %v, and the stream ended with %v", told, err)
 		}

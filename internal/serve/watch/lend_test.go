@@ -170,7 +170,6 @@ func TestEnrollingDuringASwapHoldsNobodyUp(t *testing.T) {
 	f.stream(func() {})
 	old.expect("5 PUT a=3")
 	f.stream(func() {})
-	newcomer.expectProgress(3)
 	if got := newcomer.awaitEnd(); !errors.Is(got, ErrResume) {
 		t.Errorf("the stream ended with %v", got)
 	}

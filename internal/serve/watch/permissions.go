@@ -175,7 +175,7 @@ func (h *Hub) recheck(streams map[*Stream]struct{}) {
 }
 
 func (s *Stream) losePermissions(why error) {
-	if s.out.sink.Resumes() {
+	if s.out.sink.Resumes() || s.out.sink.HearsOnlyCompaction() { // a proxy resumes too
 		s.move()
 	} else {
 		s.tellWhereToResume()

@@ -64,7 +64,6 @@ func TestWatcherFollowsItsPermissionToAnotherRole(t *testing.T) {
 	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "reader", Key: []byte("a")}, put("a", "open"))
 	c.expect("2 PUT a=open")
 	f.Do(&pb.AuthRoleRevokePermissionRequest{Role: "other", Key: []byte("a")}, put("a", "secret"))
-	c.expectProgress(2)
 	if got := c.awaitEnd(); !errors.Is(got, ErrResume) {
 		t.Errorf("the stream ended with %v", got)
 	}

@@ -6,9 +6,9 @@
 
 **How it showed.** After Alice's password changed, Bob's watch through the same proxy stayed open and heard nothing.
 
-**Cause.** The proxy has all watches on one stream, with the first client's token. That stream ended, and the resumed watches were refused. The proxy passes on no end of a watch but a compaction.
+**Cause.** The proxy has all watches on one stream, with the first client's token. That stream ended with an error. The proxy passes on no end of a watch but a compaction.
 
-**Fix.** `clients.Proxies` knows a proxy's connection by its watch of `__lostleader`. A refused watch on it is created and then ended as compacted, at its own start.
+**Fix.** `clients.Proxies` knows a proxy's connection by its watch of `__lostleader`. Its stream is moved, and a watch that is then refused is created and ended as compacted, at its own start. A first try left out the move, on the wrong guess that the proxy passes for a Go client.
 
 **Other ways.** Ending every Go client's refused watch in that way would hide `permission denied` from all of them.
 
