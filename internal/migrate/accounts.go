@@ -6,6 +6,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ import (
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
+var errAccountsBehind = errors.New("etcd's last change of users or roles has not been copied yet")
+
 // An accountCopier copies etcd's users and roles.
 type accountCopier struct {
 	*mirror
@@ -27,6 +30,8 @@ type accountCopier struct {
 	seenStamp atomic.Uint64
 	// mu is held while the mirror's are read and changed.
 	mu sync.Mutex
+	// deleted has the stamp at which each user went, of those that a snapshot under way may still have.
+	deleted map[string]uint64
 }
 
 func (a *accountCopier) stamp(ctx context.Context) (uint64, error) {
@@ -48,6 +53,24 @@ func (a *accountCopier) copyPermissions(ctx context.Context) error {
 		return err
 	}
 	return a.storeAccounts(ctx, theirs, false)
+}
+
+// awaitCopy returns nil once the mirror has every change of users and roles that etcd made before the call.
+// No fence stops those, so one can come too late for the cut. Only the record tells, since its stamps stand still from then on.
+func (a *accountCopier) awaitCopy(ctx context.Context, withPasswords bool) error {
+	stamp, err := a.stamp(ctx)
+	if err != nil {
+		return err
+	}
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	copying.Go(func() { _ = a.copyPermissions(ctx) }) // which only spares the wait for the next poll
+	if !a.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= stamp || r.Rights >= stamp && !withPasswords }) {
+		return errAccountsBehind
+	}
+	return nil
 }
 
 // copyPasswords does not wait for copyPermissions, which gets nowhere while users or roles keep changing.
@@ -72,8 +95,11 @@ func (a *accountCopier) storeAccounts(ctx context.Context, theirs auth.Accounts,
 	defer a.mu.Unlock()
 	own, err := a.ownAccounts()
 	stamp := etcd.StampOf(theirs)
-	if err != nil || stamp < etcd.StampOf(own.Accounts) {
+	switch older := stamp < etcd.StampOf(own.Accounts); {
+	case err != nil, older && !whole:
 		return err
+	case older:
+		return a.storePasswords(ctx, own, theirs)
 	}
 	if theirs.Enabled && !own.Enabled {
 		if err := a.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's permissions to anyone
@@ -83,10 +109,8 @@ func (a *accountCopier) storeAccounts(ctx context.Context, theirs auth.Accounts,
 	if !whole {
 		own.complete(theirs)
 	}
-	for _, part := range own.changesTo(theirs) {
-		if err := a.opts.Propose(ctx, state.MirrorAccounts(part)); err != nil {
-			return err
-		}
+	if err := a.replace(ctx, own, theirs); err != nil {
+		return err
 	}
 	return a.update(ctx, func(r *state.Migration) error {
 		if r.Rights = stamp; whole {
@@ -94,6 +118,40 @@ func (a *accountCopier) storeAccounts(ctx context.Context, theirs auth.Accounts,
 		}
 		return nil
 	})
+}
+
+// storePasswords takes only the passwords from a snapshot that newer permissions have overtaken. It needs a.mu.
+func (a *accountCopier) storePasswords(ctx context.Context, own roster, snapshot auth.Accounts) error {
+	stamp, users := etcd.StampOf(snapshot), maps.Clone(own.users)
+	if stamp <= a.record.Load().Passwords {
+		return nil
+	}
+	for _, theirs := range snapshot.Users {
+		if name := string(theirs.Name); users[name] != nil && a.deleted[name] <= stamp { // or the name is now another user's
+			users[name] = &authpb.User{Name: theirs.Name, Roles: users[name].Roles, Password: theirs.Password, Options: theirs.Options}
+		}
+	}
+	merged := own.Accounts
+	merged.Users, merged.Roles = slices.Collect(maps.Values(users)), slices.Collect(maps.Values(own.roles))
+	if err := a.replace(ctx, own, merged); err != nil {
+		return err
+	}
+	return a.update(ctx, func(r *state.Migration) error { r.Passwords = stamp; return nil })
+}
+
+// replace commits what makes the mirror's users and roles equal to next. It needs a.mu.
+func (a *accountCopier) replace(ctx context.Context, own roster, next auth.Accounts) error {
+	copied := a.record.Load().Passwords
+	maps.DeleteFunc(a.deleted, func(_ string, stamp uint64) bool { return stamp <= copied })
+	for _, part := range own.changesTo(next) {
+		for _, name := range part.GoneUsers {
+			a.deleted[string(name)] = etcd.StampOf(next)
+		}
+		if err := a.opts.Propose(ctx, state.MirrorAccounts(part)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // roster is the mirror's users and roles, by name.

@@ -105,7 +105,7 @@ func (cm *comparer) compareAccounts(ctx context.Context) (users, roles int, _ er
 		return 0, 0, err
 	}
 	if !cm.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= etcd.StampOf(theirs) }) {
-		return 0, 0, errors.New("etcd's last change of users or roles has not been copied yet")
+		return 0, 0, errAccountsBehind
 	}
 	own, err := cm.accounts.ownAccounts()
 	if err != nil {

@@ -166,16 +166,8 @@ func (p *proxy) copyEffect(ctx context.Context, request proto.Message) error {
 	if !strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
 		return nil
 	}
-	// No fence stops a change of users. One that came too late for the cut is never copied, and so never acknowledged.
-	if err := p.accounts.copyPermissions(ctx); err != nil {
-		return err
-	}
 	_, hasPassword := request.(interface{ GetPassword() string })
-	stamp := p.record.Load().Rights
-	if hasPassword && !p.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= stamp }) {
-		return route.ErrUnknown
-	}
-	return nil
+	return p.accounts.awaitCopy(ctx, hasPassword)
 }
 
 // Renew answers keep-alives. commit puts them through this cluster's log, which decides who may renew.

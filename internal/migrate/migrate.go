@@ -59,7 +59,7 @@ func New(opts Options) (_ *Migration, err error) {
 	if m.etcd, err = etcd.Open(opts.Source, m.accept); m.configured() {
 		m.declareMetrics()
 	}
-	leases, accounts := &leaseCopier{mirror: m}, &accountCopier{mirror: m}
+	leases, accounts := &leaseCopier{mirror: m}, &accountCopier{mirror: m, deleted: map[string]uint64{}}
 	return &Migration{
 		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{m, accounts},
 		cutter: &cutter{mirror: m, leases: leases, comparer: &comparer{m, leases, accounts}},
