@@ -260,10 +260,10 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 	return nil
 }
 
-// mayPass reports whether keep-alives that stay unsettled go to the back of the queue. Only a leader
-// of the third release leaves one so for long, and the client would give up the leases behind it.
+// mayPass reports whether keep-alives that stay unsettled go to the back of the queue. A leader of the third release
+// can leave one so for long, as can a copy of etcd that is behind, and the client would give up the leases behind it.
 func (k *keepAliveStream) mayPass() bool {
-	return k.replica.Version() < compat.Fourth && clients.Of(k.call).MatchesKeepAlivesByID
+	return (k.replica.Version() < compat.Fourth || k.replica.Migration().Active()) && clients.Of(k.call).MatchesKeepAlivesByID
 }
 
 // renewedWith reports whether a later keep-alive was renewed in the same burst as first, and can be answered with it.
@@ -324,6 +324,9 @@ func (k *keepAliveStream) settle(asked []*keepAlive) error {
 		return ctx.Err()
 	}
 	credential := k.credentialOf(k.call)
+	if k.replica.Migration().Active() && k.credentialState.Load() != doubted && k.checkLocally(asked[0].id) != doubted { // a check would wait for the copy
+		return k.renew(credential, unsettledOf(asked))
+	}
 	switch err := k.check(credential, asked[0].id); {
 	case err == nil:
 		k.credentialState.Store(vouched)
