@@ -59,6 +59,9 @@ func (c *migrateStatusCommand) Run(ctx context.Context) error {
 			fmt.Print(text)
 			told = text
 		}
+		if c.Wait && report.Diverged() {
+			return errors.New("clients cannot move to this cluster")
+		}
 		if !c.Wait || report.Serves() || !wait.Sleep(ctx, migratePoll) {
 			return ctx.Err()
 		}
@@ -138,6 +141,8 @@ func (c migrateTarget) describe(r migrate.Report) string {
 	switch {
 	case r.Done():
 		fmt.Fprintf(&text, "Swapline took over at revision %d. Stop every member of etcd: it is fenced, but still answers reads and keep-alives.\n", r.Revision)
+	case r.Diverged():
+		text.WriteString("The migration has failed, and this cluster refuses all clients.\n")
 	case r.Serves():
 		fmt.Fprintf(&text, "Following etcd at revision %d, %d behind. Clients can move over.\n", r.Revision, r.EtcdRevision-r.Revision)
 	case r.FetchedBytes < r.SnapshotBytes:

@@ -30,6 +30,9 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	}
 	defer later.close()
 	err = k.withSnapshot(ctx, k.progress.fetched, func(s backup.EtcdSnapshot) error {
+		if err := k.vetSnapshot(ctx, s); err != nil {
+			return err
+		}
 		if err := k.accounts.storeAccountsOf(ctx, s); err != nil { // first, since they protect the keys
 			return err
 		}
@@ -50,8 +53,8 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	return k.update(ctx, func(r *state.Migration) error { r.Phase = state.Following; return nil })
 }
 
-// copyCompacted copies what is left of the revisions up to the snapshot's floor, if the mirror lacks any before that one.
-// They have gaps, so none shows until the mirror can be compacted there too.
+// copyCompacted copies what is left of the revisions up to the snapshot's floor, if the mirror lacks any.
+// They have gaps, in early etcd 3.5 even the last, so none shows until the mirror can be compacted there too.
 func (k *keyCopier) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) error {
 	floor := s.Floor()
 	err := k.update(ctx, func(r *state.Migration) error {
@@ -61,7 +64,12 @@ func (k *keyCopier) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) er
 		r.Floor = floor
 		return nil
 	})
-	if err != nil || floor <= k.mark().Revision+1 {
+	shown := k.mark().Revision
+	if err != nil || floor <= shown {
+		return err
+	}
+	// Across a gap, a key's version may link to a deletion that it does not follow. A later compaction must not sweep that away.
+	if err := k.compact(ctx, shown); err != nil {
 		return err
 	}
 	next, err := k.next()
@@ -73,7 +81,7 @@ func (k *keyCopier) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) er
 	if err := cmp.Or(s.Changes(next, next.Revision, add), hidden.flush(ctx, 0)); err != nil {
 		return err
 	}
-	if next.Revision < floor { // or an earlier try has done this
+	if next.Revision <= floor { // or an earlier try has done this
 		if err := k.deleteOutdated(ctx, s); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (c *cutter) fenceID(cut uint32) uint64 {
 
 // prepare makes every check that needs no fence.
 func (c *cutter) prepare(ctx context.Context, order Order) (Compared, error) {
-	if err := c.requireAlarms(ctx); err != nil {
+	if err := c.requireAlarms(ctx, 0, nil); err != nil {
 		return Compared{}, err
 	}
 	if order.IgnoreClients {
@@ -62,15 +62,15 @@ func (c *cutter) prepare(ctx context.Context, order Order) (Compared, error) {
 	return compared, nil
 }
 
-// requireAlarms fails unless etcd's alarms are exactly these fences. With etcd 3.5, clearing any other would end the fence too.
-func (c *cutter) requireAlarms(ctx context.Context, fences ...uint64) error {
+// requireAlarms fails unless etcd's alarms are exactly those of a fence, or none. With etcd 3.5, clearing any other would end the fence too.
+func (c *cutter) requireAlarms(ctx context.Context, id uint64, fence []pb.AlarmType) error {
 	alarms, err := c.etcd.Alarms(ctx)
 	for _, alarm := range alarms {
-		if !slices.Contains(fences, alarm.MemberID) {
+		if alarm.MemberID != id || !slices.Contains(fence, alarm.Alarm) {
 			return fmt.Errorf("etcd has a %v alarm, with the ID %x: find out why before you clear it, since it may be the fence of another migration", alarm.Alarm, alarm.MemberID)
 		}
 	}
-	if err == nil && len(alarms) != len(fences) {
+	if err == nil && len(alarms) != len(fence) {
 		return errors.New("something has lifted etcd's fence")
 	}
 	return err
@@ -78,6 +78,7 @@ func (c *cutter) requireAlarms(ctx context.Context, fences ...uint64) error {
 
 // cut takes over, or leaves all as it was. It returns for how long writes were held. It needs c.mu.
 func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ error) {
+	fence := c.etcd.Fence(ctx)
 	c.leases.mu.Lock()
 	defer c.leases.mu.Unlock()
 	if _, err := c.leases.copyLeases(ctx, false); err != nil { // so that few are left, and few changes
@@ -88,7 +89,7 @@ func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ e
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(term, order.MaxPause)
 	defer cancel()
-	err := c.takeOver(ctx, order)
+	err := c.takeOver(ctx, order, fence)
 	if err != nil && time.Since(began) >= order.MaxPause && term.Err() == nil { // etcd may notice the deadline before ctx does
 		err = fmt.Errorf("it took over %v, the --max-pause (%s)", order.MaxPause, plain(err))
 	}
@@ -107,7 +108,7 @@ func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ e
 	return pause, nil
 }
 
-func (c *cutter) takeOver(ctx context.Context, order Order) error {
+func (c *cutter) takeOver(ctx context.Context, order Order, fence []pb.AlarmType) error {
 	var number uint32
 	err := c.update(ctx, func(r *state.Migration) error {
 		if r.Phase != state.Following {
@@ -120,10 +121,16 @@ func (c *cutter) takeOver(ctx context.Context, order Order) error {
 	if err != nil {
 		return err
 	}
-	if err := c.etcd.RaiseFence(ctx, c.fenceID(number)); err != nil {
+	if slices.Contains(fence, pb.AlarmType_NOSPACE) { // a write that met this one could not be sent again: a full etcd gives its error for writes that it has made
+		if err := c.writing.Acquire(ctx, allWrites); err != nil {
+			return fmt.Errorf("wait for the writes under way: %w", err)
+		}
+		c.writing.Release(allWrites)
+	}
+	if err := c.etcd.RaiseFence(ctx, c.fenceID(number), fence); err != nil {
 		return err
 	}
-	last, err := c.copyLast(ctx, c.fenceID(number), order.IgnoreClients || c.record.Load().ChosenIDs)
+	last, err := c.copyLast(ctx, c.fenceID(number), fence, order.IgnoreClients || c.record.Load().ChosenIDs)
 	if err != nil {
 		return err
 	}
@@ -137,7 +144,7 @@ func (c *cutter) takeOver(ctx context.Context, order Order) error {
 }
 
 // copyLast returns etcd's last revision, once the mirror has all that a fenced etcd has.
-func (c *cutter) copyLast(ctx context.Context, fence uint64, everyTTL bool) (int64, error) {
+func (c *cutter) copyLast(ctx context.Context, id uint64, fence []pb.AlarmType, everyTTL bool) (int64, error) {
 	last, err := c.etcd.Revision(ctx)
 	if err != nil {
 		return 0, err
@@ -147,7 +154,7 @@ func (c *cutter) copyLast(ctx context.Context, fence uint64, everyTTL bool) (int
 	}
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.Go(func() error { return c.copyFloor(ctx) })
-	checks.Go(func() error { return c.requireAlarms(ctx, fence) })
+	checks.Go(func() error { return c.requireAlarms(ctx, id, fence) })
 	checks.Go(func() error { return c.etcd.TryFence(ctx) })
 	checks.Go(func() error {
 		stamp, err := c.etcd.Stamp(ctx)
@@ -196,9 +203,9 @@ func (c *cutter) liftFences(ctx context.Context) error {
 	}
 	alarms, err := c.etcd.Alarms(ctx)
 	for _, alarm := range alarms {
-		if id := alarm.MemberID; err == nil && alarm.Alarm == pb.AlarmType_CORRUPT && id > c.fenceID(0) && id <= c.fenceID(failed) {
+		if id := alarm.MemberID; err == nil && id > c.fenceID(0) && id <= c.fenceID(failed) {
 			c.opts.Logger.Warn("lifting etcd's fence, since its cut has failed")
-			err = c.etcd.LiftFence(ctx, id)
+			err = c.etcd.Disarm(ctx, alarm)
 		}
 	}
 	return err

@@ -3,10 +3,12 @@ package migrate
 // This file has what the leader does for clients until the cut.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -17,6 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -25,6 +28,9 @@ var (
 	ErrOver = status.Error(codes.Aborted, "swapline: the migration is over")
 	// ErrCopying refuses a client.
 	ErrCopying = status.Error(codes.Unavailable, "swapline: this cluster is still copying from etcd")
+	// ErrDiverged refuses every client for good.
+	ErrDiverged = status.Error(codes.Unavailable,
+		"swapline: etcd has gone back to an earlier state, as after a restore, so this cluster follows it no more: move the clients to etcd, and begin again with empty replicas")
 	// etcd would drop the hash, and give the user an empty password.
 	errHash    = status.Error(codes.FailedPrecondition, "swapline: this cluster follows an etcd, which takes a password and not its hash")
 	errLockOut = status.Error(codes.FailedPrecondition, "swapline: this could lock the cluster out of the etcd that it follows: do it after the cut")
@@ -34,6 +40,8 @@ var (
 type proxy struct {
 	*mirror
 	accounts *accountCopier
+	// missed is the last of etcd's revisions for which keep-alives have waited in vain.
+	missed atomic.Int64
 }
 
 // Index returns one at which the mirror has every write that etcd acknowledged before the call.
@@ -48,7 +56,7 @@ func (p *proxy) Index(ctx context.Context) (uint64, error) {
 		}
 		return mark.Index, nil
 	default:
-		return 0, ErrCopying
+		return 0, cmp.Or(p.refusal(), ErrCopying)
 	}
 }
 
@@ -80,7 +88,7 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 		if p.mayLockOut(request) {
 			return nil, errLockOut
 		}
-		reply, err := etcd.Call[etcd.Reply](ctx, p.etcd, request)
+		reply, err := p.call(ctx, request)
 		switch {
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
 			return reply, outcome(err)
@@ -88,6 +96,18 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 			return nil, err
 		}
 	}
+}
+
+// call answers for the fence once a cut has begun, which can thus wait for the calls under way.
+func (p *proxy) call(ctx context.Context, request proto.Message) (etcd.Reply, error) {
+	if !p.writing.TryAcquire(1) {
+		return nil, rpctypes.ErrGRPCCorrupt
+	}
+	defer p.writing.Release(1)
+	if p.record.Load().Phase != state.Following {
+		return nil, rpctypes.ErrGRPCCorrupt
+	}
+	return etcd.Call[etcd.Reply](ctx, p.etcd, request)
 }
 
 // mayLockOut reports whether a request changes how this cluster must log in to etcd. Without a login, no keep-alive gets there.
@@ -143,7 +163,7 @@ func (p *proxy) admit(ctx context.Context, c state.Credential, request proto.Mes
 	case ctx.Err() != nil:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case phase != state.Following && phase != state.Cutting:
-		return ErrCopying
+		return cmp.Or(p.refusal(), ErrCopying)
 	case p.authorize(c, request) == nil:
 		return nil
 	case p.catchUp(ctx) != nil: // a denial is final, and a new leader may lack the login
@@ -205,7 +225,33 @@ func (p *proxy) renewAtEtcd(ctx context.Context, all []state.KeepAlive, result *
 	if err != nil || !slices.Contains(ttls, 0) {
 		return err
 	}
-	mark, err := p.awaitEtcd(ctx) // for the deletions of that lease's keys
-	result.Index, result.Revision = mark.Index, mark.Revision
-	return err
+	if mark, ok := p.awaitDeletions(ctx); ok {
+		result.Index, result.Revision = mark.Index, mark.Revision
+		return nil
+	}
+	for _, answer := range answers {
+		if *answer == 0 {
+			*answer = state.Unsettled
+		}
+	}
+	return nil
+}
+
+// awaitDeletions returns a mark at which the mirror lacks the keys of the leases that etcd has ended, if one comes soon.
+// Renewals wait with it, so it gives up at once while the mirror lacks what it last waited for.
+func (p *proxy) awaitDeletions(ctx context.Context) (_ backend.Mark, ok bool) {
+	if p.mark().Revision < p.missed.Load() {
+		return backend.Mark{}, false
+	}
+	revision, err := p.etcd.Revision(ctx)
+	if err != nil {
+		return backend.Mark{}, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, deletionsLimit)
+	defer cancel()
+	mark, err := p.awaitRevision(ctx, revision)
+	if err != nil {
+		p.missed.Store(revision)
+	}
+	return mark, err == nil
 }

@@ -1,5 +1,5 @@
 // Package migrate has a new cluster follow a running etcd, and then take over from it.
-// The leader does all the work, and is the only replica that calls etcd.
+// The leader does all the work, and is the only replica that calls etcd, unless it cannot.
 //
 // Invariants:
 //
@@ -11,12 +11,15 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/swapline/swapline/internal/cluster/members"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/node/store"
@@ -38,8 +41,13 @@ type Options struct {
 	ReadIndex func(context.Context) (uint64, error)
 	// MayEnableAuth returns why authentication would stop some member.
 	MayEnableAuth func(context.Context) error
-	Logger        *slog.Logger
-	Metrics       prometheus.Registerer
+	// Peers are the other members, and MoveLeader passes the lead to one.
+	Peers      members.Peers
+	MoveLeader func(ctx context.Context, to uint64) error
+	// Stop ends the replica.
+	Stop    func(error)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Migration is one replica's part in one.
@@ -54,14 +62,14 @@ type Migration struct {
 
 // New returns a Migration, which needs Observe before anything else.
 func New(opts Options) (_ *Migration, err error) {
-	m := &mirror{opts: opts}
+	m := &mirror{opts: opts, writing: semaphore.NewWeighted(allWrites)}
 	m.progress.logger = opts.Logger
-	if m.etcd, err = etcd.Open(opts.Source, m.accept); m.configured() {
+	if m.etcd, err = etcd.Open(opts.Source, m.accept, m.vet); m.configured() {
 		m.declareMetrics()
 	}
 	leases, accounts := &leaseCopier{mirror: m}, &accountCopier{mirror: m, deleted: map[string]uint64{}}
 	return &Migration{
-		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{m, accounts},
+		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{mirror: m, accounts: accounts},
 		cutter: &cutter{mirror: m, leases: leases, comparer: &comparer{m, leases, accounts}},
 	}, err
 }
@@ -69,9 +77,12 @@ func New(opts Options) (_ *Migration, err error) {
 // Run does the leader's work whenever this replica leads, until the cut or the end of ctx.
 func (m *Migration) Run(ctx context.Context) {
 	defer m.etcd.Close()
-	for m.configured() && m.Active() && ctx.Err() == nil {
+	if m.opts.Voter && !m.configured() {
+		m.requireCut(ctx)
+	}
+	for m.configured() && m.Active() && !m.diverged() && ctx.Err() == nil {
 		term, leading, cancel := m.inTerm(ctx)
-		term, stop := m.untilCut(term)
+		term, stop := m.until(term, state.Diverged)
 		if leading {
 			m.lead(term)
 		}
@@ -82,14 +93,26 @@ func (m *Migration) Run(ctx context.Context) {
 	<-ctx.Done() // writes that met the fence may have yet to hear so
 }
 
+// requireCut stops a voter that lacks the settings, once it is sure that the cut has not been made. Its file may be from before that.
+func (m *Migration) requireCut(ctx context.Context) {
+	for m.awaitRecord(ctx, state.Migration.Mirrors) && wait.Sleep(ctx, retryPause) {
+		if m.catchUp(ctx) == nil && m.Active() {
+			m.opts.Stop(errors.New("this cluster follows an etcd: give every member the same --migrate-from until the cut"))
+			return
+		}
+	}
+}
+
 func (m *Migration) lead(ctx context.Context) {
 	m.progress.reset()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { m.tendReach(ctx) })
 	for m.progress.note(ctx, "beginning", m.begin(ctx)) != nil {
 		if !wait.Sleep(ctx, pollPause) {
 			return
 		}
 	}
-	var tasks sync.WaitGroup
 	tasks.Go(func() { m.keys.follow(ctx) })
 	for name, look := range map[string]func(context.Context) error{
 		"copying leases": m.leases.tendLeases, "copying users and roles": m.accounts.copyPermissions, "copying passwords": m.accounts.copyPasswords,
@@ -97,7 +120,6 @@ func (m *Migration) lead(ctx context.Context) {
 	} {
 		tasks.Go(func() { m.poll(ctx, name, look) })
 	}
-	tasks.Wait()
 }
 
 func (m *Migration) begin(ctx context.Context) error {

@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/node/backup"
@@ -28,7 +30,11 @@ type mirror struct {
 	progress progress
 	// recording is held while the record is read and changed.
 	recording sync.Mutex
+	// writing has one of allWrites taken for each request of a client that is at etcd.
+	writing *semaphore.Weighted
 }
+
+const allWrites = math.MaxInt32
 
 // A record is the migration as this replica has applied it.
 type record struct {
@@ -45,6 +51,19 @@ func (m *mirror) Active() bool { return m.active.Load() }
 
 // Blank reports whether the mirror has yet to be filled. It does not know who may do what either.
 func (m *mirror) Blank() bool { return m.Active() && m.record.Load().Phase < state.Following }
+
+func (m *mirror) diverged() bool { return m.record.Load().Phase == state.Diverged }
+
+// refusal returns why no client can be served, or nil.
+func (m *mirror) refusal() error {
+	switch {
+	case m.Blank():
+		return ErrCopying
+	case m.diverged():
+		return ErrDiverged
+	}
+	return nil
+}
 
 // Awaited reports whether the settings ask for a migration that has not begun. Every view must be observed then.
 func (m *mirror) Awaited() bool { return m.Active() && m.record.Load().Phase == state.NoMigration }
@@ -63,9 +82,6 @@ func (m *mirror) Observe() error {
 	old := m.record.Swap(next)
 	if m.active.Store(awaited || now.Mirrors()); old != nil {
 		old.replace()
-	}
-	if now.Mirrors() && m.opts.Voter && !m.configured() {
-		return errors.New("this cluster follows an etcd: give every member the same --migrate-from until the cut")
 	}
 	if !awaited {
 		return nil
@@ -119,6 +135,9 @@ func (m *mirror) update(ctx context.Context, change func(*state.Migration) error
 	to := from
 	if err := change(&to); err != nil || to == from {
 		return err
+	}
+	if from.Phase == state.Diverged {
+		return ErrDiverged
 	}
 	return m.opts.Propose(ctx, state.Migrate(from, to))
 }

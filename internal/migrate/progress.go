@@ -13,12 +13,12 @@ import (
 
 var phaseNames = map[state.Phase]string{
 	state.NoMigration: "starting", state.Copying: "copying", state.Following: "following",
-	state.Recopying: "copying", state.Cutting: "cutting", state.Migrated: "done",
+	state.Recopying: "copying", state.Cutting: "cutting", state.Migrated: "done", state.Diverged: "diverged",
 }
 
 // A Report is the leader's account of a migration. It names no key and no user.
 type Report struct {
-	// Phase is starting, copying, following, cutting or done.
+	// Phase is starting, copying, following, cutting, done or diverged.
 	Phase string
 	// Revision is the last of etcd's that has been copied, and EtcdRevision the newest that etcd was seen to have.
 	Revision, EtcdRevision int64
@@ -34,9 +34,12 @@ type Report struct {
 // Done reports whether this cluster has taken over.
 func (r Report) Done() bool { return r.Phase == phaseNames[state.Migrated] }
 
+// Diverged reports whether the migration has failed for good, with [ErrDiverged].
+func (r Report) Diverged() bool { return r.Phase == phaseNames[state.Diverged] }
+
 // Serves reports whether this cluster takes clients.
 func (r Report) Serves() bool {
-	return r.Phase != phaseNames[state.NoMigration] && r.Phase != phaseNames[state.Copying]
+	return r.Phase != phaseNames[state.NoMigration] && r.Phase != phaseNames[state.Copying] && !r.Diverged()
 }
 
 // progress is what only the leader knows.
@@ -89,7 +92,10 @@ func (p *progress) fetched(received, total int64) {
 func (m *mirror) report() Report {
 	r, p := m.record.Load(), &m.progress
 	report := Report{Phase: phaseNames[r.Phase], Revision: r.Revision, EtcdRevision: r.Revision}
-	if r.Phase == state.Migrated {
+	if report.Diverged() {
+		report.Problems = []string{"following etcd: " + plain(ErrDiverged)}
+	}
+	if report.Done() || report.Diverged() {
 		return report
 	}
 	next, _ := m.next() // an unreadable file stops the replica anyway

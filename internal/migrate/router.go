@@ -56,9 +56,19 @@ func (r *Router) Renew(ctx context.Context, all []state.KeepAlive, commit func()
 func (r *Router) Active() bool { return r.local.Active() }
 
 // Refusal returns why clients cannot be served yet, or nil.
-func (r *Router) Refusal() error {
-	if r.local.Blank() {
-		return ErrCopying
+func (r *Router) Refusal() error { return r.local.refusal() }
+
+// Admit returns why a command must not go to the log. It stops the writes of a replica whose file does not show the migration yet.
+func (r *Router) Admit(command state.Command) error {
+	if !r.Active() || !command.BelongsToEtcd() {
+		return nil
+	}
+	if err := r.Refusal(); err != nil {
+		return err
+	}
+	// Only the leader is sure that no cut has been made, and only while none is under way. Then the log refuses all but a compaction.
+	if way, _ := r.opts.Routes.Get(); way.Leading && (r.local.record.Load().Phase < state.Cutting || command.Compacts()) {
+		return state.ErrUnaware
 	}
 	return nil
 }

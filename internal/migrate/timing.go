@@ -21,6 +21,12 @@ const (
 	longestCopyPause = time.Minute
 )
 
+// For forward.go.
+const (
+	// deletionsLimit is how long a batch of keep-alives waits for the copy, if one of its leases has ended.
+	deletionsLimit = 200 * time.Millisecond
+)
+
 // For migrate.go.
 const (
 	// pollPause is the least time between two looks at what etcd has no watch for. A look
@@ -45,4 +51,10 @@ const (
 	logPause = 30 * time.Second
 	// A watch that works again says so only with its next change. Without one, its problem is forgotten after problemMemory.
 	problemMemory = 2 * lookLimit
+)
+
+// For reach.go.
+const (
+	// reachLimit is how long etcd has to answer a voter. A leader that gets no answer twice gives way to one that does.
+	reachLimit = time.Second
 )

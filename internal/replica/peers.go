@@ -36,6 +36,7 @@ func (r *Replica) servePeers() {
 		peer.CallEtcd:      forLeader(once(r.migration.ServeForward)),
 		peer.CallEtcdIndex: forLeader(r.migration.ServeIndex),
 		peer.CallMigrate:   forLeader(r.migration.ServeOrder),
+		peer.CallEtcdReach: r.migration.Local().ServeReach,
 
 		peer.CallChangeMembers: forLeader(once(r.members.Serve)),
 		peer.CallBranch:        r.census.ServeBranch,

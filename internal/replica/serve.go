@@ -67,7 +67,7 @@ func (r *Replica) wireWrites() (err error) {
 	r.quota = upkeep.NewQuota(r.forUpkeep(), c.Quota, c.KeepAllHistory)
 	r.writes = write.New(write.Options{
 		Forwarder: r.leader.Forwarder, Upstream: r.log, Witnesses: r.log, Quota: r.quota, Memory: r.memory, Spacing: r.leader.WriteSpacing(),
-		File: write.StoreFile{Store: r.store}, Ledger: r.store.Applier.Ledger(),
+		File: mirrorFile{write.StoreFile{Store: r.store}, r.Migration}, Ledger: r.store.Applier.Ledger(),
 		CommitTime: r.leader.CommitTime, Speed: func() (entry, commit time.Duration) { return r.node.Speed() }, // only a leader asks
 		SmallJobs: c.SmallJobs, Show: r.reads.ShowIndex, Throttle: &r.throttle, Forwarded: r.forwarded.WithLabelValues("write"),
 		Throttled: metric.In(c.Metrics).Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor or the network."),
@@ -75,16 +75,14 @@ func (r *Replica) wireWrites() (err error) {
 	r.guard = guard.New(guard.Options{
 		Pin: r.store.Backend.Pin, Partial: r.store.Partial(), Metrics: c.Metrics,
 		Try: func(ctx context.Context, caller state.Credential, req proto.Message) error {
-			if r.migration.Active() { // etcd decides
-				return nil
-			}
 			_, err := r.reads.Read(ctx, caller, req, read.Linearizable)
 			return err
 		},
 	})
 	r.migration, err = migrate.NewRouter(migrate.RouterOptions{
 		Options: migrate.Options{
-			Source: c.MigrateFrom, Voter: !c.readReplica, Store: r.store, Routes: r.routes,
+			Source: c.MigrateFrom, Voter: !c.readReplica, Store: r.store, Routes: r.routes, Stop: r.stop,
+			Peers: r.peers, MoveLeader: func(ctx context.Context, to uint64) error { return r.node.Succession.MoveLeader(ctx, to) },
 			Propose: r.writes.Propose, MayEnableAuth: r.port.MayEnableAuth, Logger: c.Logger, Metrics: c.Metrics,
 			ReadIndex: func(ctx context.Context) (uint64, error) { return r.indexes.Committed(ctx, 1, batch.Prompt) },
 		},

@@ -29,6 +29,7 @@ const (
 	Recopying // since the mirror is too far behind for a watch
 	Cutting   // etcd may be fenced
 	Migrated  // for good
+	Diverged  // for good: etcd has lost some of what the mirror has
 )
 
 // A Migration is what the log has decided about one.
@@ -45,7 +46,7 @@ type Migration struct {
 	ChosenIDs bool
 	// Cuts counts the cuts that have begun. All have failed, but for the last in Cutting and Migrated.
 	Cuts uint32
-	// Revision is etcd's last, in Migrated.
+	// Revision is etcd's last, in Migrated. In Diverged it is the mirror's, or 0 if the first copy had not ended.
 	Revision int64
 }
 
@@ -60,6 +61,7 @@ const mirrorAlarm pb.AlarmType = 0x6d697272
 // Refusals of a mirror.
 var (
 	ErrMirror         = status.Error(codes.FailedPrecondition, "swapline: this store follows an etcd, and takes no write of its own before the cut")
+	ErrUnaware        = status.Error(codes.Unavailable, "swapline: this replica has yet to learn that its cluster follows an etcd")
 	ErrNotEmpty       = status.Error(codes.FailedPrecondition, "swapline: this store has data of its own, and only a new one can follow an etcd")
 	ErrMigrationMoved = status.Error(codes.Aborted, "swapline: the migration has moved on")
 	errEtcdDecides    = status.Error(codes.FailedPrecondition, "swapline: etcd still takes this store's writes and ends its leases, so this would have no effect: do it after the cut")
@@ -153,7 +155,7 @@ func isMirrorAlarm(a *pb.AlarmMember) bool { return a.Alarm == mirrorAlarm }
 func RequireCopied(r backend.Reader) error {
 	m, err := MigrationOf(r)
 	_, hidden, hiddenErr := NextMirrored(r)
-	if err = cmp.Or(err, hiddenErr); err == nil && (hidden || m.Phase == Copying) {
+	if err = cmp.Or(err, hiddenErr); err == nil && (hidden || m.Phase == Copying || m.Phase == Diverged && m.Revision == 0) {
 		return ErrPartialCopy
 	}
 	return err
@@ -178,3 +180,19 @@ func ForEtcd(c Credential, req proto.Message) (Command, error) {
 
 // Authorize returns why r would refuse a request to the holder of a credential, or nil.
 func Authorize(r backend.Reader, c Credential, req proto.Message) error { return mayQuery(r, c, req) }
+
+// BelongsToEtcd reports whether the command is a client's request that only etcd may carry out before the cut.
+func (c Command) BelongsToEtcd() bool {
+	e, err := c.open()
+	return err == nil && !e.credential.IsServer() &&
+		(e.kind >= kindPut && e.kind <= kindLeaseRevoke || e.kind >= kindAuthEnable && e.kind <= kindRoleRevokePermission)
+}
+
+// leaveToEtcd refuses a question about a mirror's leases, which are copied late.
+func leaveToEtcd(r backend.Reader, req proto.Message) error {
+	switch req.(type) {
+	case *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
+		return refuseMirror(r, ErrUnaware)
+	}
+	return nil
+}

@@ -67,6 +67,9 @@ func runQuery(ctx context.Context, r backend.Reader, c Credential, req proto.Mes
 	if one, ok := req.(*pb.RangeRequest); ok && len(one.RangeEnd) == 0 {
 		return orNil(k.rangeOne(one))
 	}
+	if err := leaveToEtcd(r, req); err != nil {
+		return nil, err
+	}
 	q := query{keyspace: k, ctx: ctx, lists: lists, claim: memory.ClaimOf(ctx)}
 	return orNil(q.answer(req))
 }

@@ -37,6 +37,7 @@ const (
 	CallEtcd          Method = 181 // have etcd carry out this request; only in a migration, as are the next two
 	CallEtcdIndex     Method = 182 // at which index do you have all that etcd has?
 	CallMigrate       Method = 183 // carry out this order of an operator's
+	CallEtcdReach     Method = 184 // can you use the etcd that we follow? Earlier releases fail it, and so say no
 	CallRegionCard    Method = 198 // your role, cluster and record of the regions; from cluster version 4, as are the next two
 	CallRetire        Method = 199 // send your clients away: you are about to be removed
 	CallPledge        Method = 200 // found a cluster with these replicas of your region

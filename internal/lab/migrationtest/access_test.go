@@ -21,10 +21,10 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-func (m *move) followAsRoot() {
+func (m *move) followAsRoot(flags ...string) {
 	password := filepath.Join(m.t.TempDir(), "password")
 	m.check(os.WriteFile(password, []byte("r"), 0o600))
-	m.follow(1, "--migrate-user=root", "--migrate-password-file="+password)
+	m.follow(1, append(flags, "--migrate-user=root", "--migrate-password-file="+password)...)
 }
 
 func TestWhatCannotWorkBeforeTheCutIsRefused(t *testing.T) {

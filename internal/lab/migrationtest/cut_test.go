@@ -45,14 +45,19 @@ type trap struct {
 
 func newInterceptedMove(t *testing.T, size int) (*move, *interceptor) {
 	m := newMove(t, cluster.Options{Size: 1})
+	return m, m.intercept(size)
+}
+
+// intercept starts the new cluster, with an interceptor on its way to etcd.
+func (m *move) intercept(size int) *interceptor {
 	between := &interceptor{etcd: m.etcd.Node(0).Conn(), life: m.ctx}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	m.check(err)
 	server := grpc.NewServer(grpc.UnknownServiceHandler(between.pass))
 	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	m.ours = clustertest.Start(t, cluster.Options{Size: size, Flags: []string{from("http://" + listener.Addr().String())}})
-	return m, between
+	m.t.Cleanup(server.Stop)
+	m.ours = clustertest.Start(m.t, cluster.Options{Size: size, Flags: []string{from("http://" + listener.Addr().String())}})
+	return between
 }
 
 func (i *interceptor) hold(matches func(string, []byte) bool) *trap {

@@ -262,18 +262,26 @@ func TestAuthenticationThatCannotBeCopiedLetsNobodyThrough(t *testing.T) {
 	}
 }
 
-// An etcd that is restored from a backup can keep its ID, and use its revisions again.
+// An etcd that is restored from a backup can keep its ID, and use its revisions again. Here its last changes are the same too.
 //
 // Promises: move-3.
 func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1})
-	m.ok(m.client(m.etcd).Put(m.ctx, "key", "one"))
+	write := func(value string) {
+		old := m.client(m.etcd)
+		m.ok(old.Put(m.ctx, "key", value))
+		for range 40 {
+			m.ok(old.Put(m.ctx, "same", ""))
+		}
+	}
+	write("one")
 	m.follow(1)
+	m.ours.KillAll()
 	m.check(m.etcd.Node(0).Wipe())
 	m.check(m.etcd.StartAll())
-	m.eventually(func() error { return m.run(true, "etcd has gone back", "status") })
-	m.ok(m.client(m.etcd).Put(m.ctx, "key", "two"))
-	m.eventually(func() error { return m.run(false, `the stores differ at revision 2: etcd has "key"`, "cut") })
+	write("two")
+	m.check(m.ours.StartAll())
+	m.eventually(func() error { return m.run(false, `the stores differ at revision 42: etcd has "key"`, "cut") })
 	if m.etcdIsFenced() {
 		t.Error("etcd is fenced")
 	}

@@ -42,10 +42,14 @@ func newMove(t testing.TB, etcd cluster.Options) *move {
 func from(endpoints ...string) string { return "--migrate-from=" + strings.Join(endpoints, ",") }
 
 // follow starts the new cluster, and waits until it takes clients. A read replica that is added holds only some keys.
+// The first flag may name another way to etcd.
 func (m *move) follow(size int, flags ...string) {
 	m.ours = clustertest.Start(m.t, cluster.Options{Size: size, NodeFlags: func(index int) []string {
 		if index >= size {
 			return []string{"--follow-prefix=k/"}
+		}
+		if len(flags) > 0 && strings.HasPrefix(flags[0], from()) {
+			return flags
 		}
 		return append([]string{from(m.etcd.Endpoints()...)}, flags...)
 	}})

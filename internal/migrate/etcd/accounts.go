@@ -31,7 +31,11 @@ func (c *Cluster) Stamp(ctx context.Context) (uint64, error) {
 
 func (c *Cluster) authStatus(ctx context.Context) (auth.Accounts, error) {
 	reply, err := Call[*pb.AuthStatusResponse](ctx, c, &pb.AuthStatusRequest{})
-	return auth.Accounts{Enabled: reply.Enabled, Revision: max(reply.AuthRevision, 1)}, err
+	return accountsOf(reply), err
+}
+
+func accountsOf(reply *pb.AuthStatusResponse) auth.Accounts {
+	return auth.Accounts{Enabled: reply.Enabled, Revision: max(reply.AuthRevision, 1)}
 }
 
 // Rights returns the users and roles of one moment, as far as etcd's API shows them.

@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -28,6 +30,8 @@ const (
 	firstSlices = 4
 	// heldBytes also bounds the changes of the present that wait for their turn.
 	heldBytes = 64 << 20
+	// largestPass bounds a pass whose values turn out to be large.
+	largestPass = 4 * heldBytes
 	// changeOverhead is about what a change takes in memory beyond its key and value.
 	changeOverhead = 200
 )
@@ -72,7 +76,7 @@ func (f *feed) run(ctx context.Context, m *member) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	present := inbox{came: wait.NewSignal()}
-	helpers.Go(func() { cancel(f.awaitStall(ctx, &present.revision)) })
+	helpers.Go(func() { cancel(f.awaitStall(ctx, m, &present.revision)) })
 	stream, created, err := f.watchPresent(ctx, m)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -94,7 +98,7 @@ func (f *feed) watchPresent(ctx context.Context, m *member) (stream watchStream,
 	if revision, err := f.revisionAt(ctx, m); err != nil {
 		return stream, 0, err
 	} else if revision < f.next-1 {
-		return stream, 0, fmt.Errorf("etcd has gone back from revision %d to %d, as after a restore: begin again with empty replicas", f.next-1, revision)
+		return stream, 0, fmt.Errorf("%w from revision %d to %d", ErrGoneBack, f.next-1, revision)
 	} else if gap := revision - f.next; gap > widestGap {
 		return stream, 0, fmt.Errorf("%w: it is %d revisions behind", ErrNeedsSnapshot, gap)
 	}
@@ -107,7 +111,7 @@ func (f *feed) watchPresent(ctx context.Context, m *member) (stream watchStream,
 
 // awaitStall returns once the revision that a member has sent stands still, though etcd has more or does not say.
 // It also returns once etcd denies this client. An open watch would go on, while the rights that protect its keys could not be copied.
-func (f *feed) awaitStall(ctx context.Context, sent *atomic.Int64) error {
+func (f *feed) awaitStall(ctx context.Context, m *member, sent *atomic.Int64) error {
 	for wait.Sleep(ctx, stallTime/2) {
 		before := sent.Load()
 		asking, cancel := context.WithTimeout(ctx, stallTime)
@@ -116,7 +120,7 @@ func (f *feed) awaitStall(ctx context.Context, sent *atomic.Int64) error {
 		if cancel(); lockedOut {
 			return err
 		}
-		if newest > before && wait.Sleep(ctx, stallTime) && sent.Load() == before {
+		if bytes := m.received.Load(); newest > before && wait.Sleep(ctx, stallTime) && sent.Load() == before && m.received.Load()-bytes < flowBytes {
 			return errStalled
 		}
 	}
@@ -147,16 +151,53 @@ func (f *feed) catchUp(ctx context.Context, m *member, last int64) error {
 	for start := f.next; start <= last && len(starts) < f.slices; start += sliceRevisions {
 		starts = append(starts, start)
 	}
-	changes, err := f.fetch(ctx, m, starts, last)
+	if err := f.requireWhole(ctx, m); err != nil {
+		return err
+	}
+	pass, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(limitPass(pass, m)) }()
+	changes, err := f.fetch(pass, m, starts, last)
 	if err != nil {
+		return cmp.Or(context.Cause(pass), err)
+	}
+	if err := f.requireWhole(ctx, m); err != nil {
 		return err
 	}
 	f.slices = max(len(starts)*heldBytes/max(SizeOf(changes...), 1), 1)
 	return f.deliver(changes)
 }
 
+// requireWhole fails if the next revision may have lost its deletions to a compaction, of which a watch would not tell.
+func (f *feed) requireWhole(ctx context.Context, m *member) error {
+	if !m.before(keepsLastDeletions) {
+		return nil
+	}
+	_, err := pb.NewKVClient(m).Range(ctx, &pb.RangeRequest{Key: anyKey, CountOnly: true, Revision: f.next - 1})
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return errCompacted
+	}
+	return err
+}
+
+// limitPass returns once a pass has brought too much to hold, or next to nothing for too long. It counts the bytes on the wire, since a slice is one message.
+func limitPass(ctx context.Context, m *member) error {
+	first := m.received.Load()
+	for last, flowed := first, time.Now(); wait.Sleep(ctx, stallTime/10); {
+		switch now := m.received.Load(); {
+		case now-first > largestPass:
+			return fmt.Errorf("%w: the changes that it lacks are too large for a watch", ErrNeedsSnapshot)
+		case now-last >= flowBytes*int64(passSilence/time.Second):
+			last, flowed = now, time.Now()
+		case time.Since(flowed) > passSilence:
+			return fmt.Errorf("%w: etcd does not send the changes that it lacks", ErrNeedsSnapshot)
+		}
+	}
+	return nil
+}
+
 func (f *feed) fetch(ctx context.Context, m *member, starts []int64, last int64) (all []state.Change, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, passLimit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := f.watch(ctx, m, starts...)
 	if err != nil {

@@ -115,6 +115,11 @@ func (c *Cluster) Traffic(ctx context.Context) (Traffic, error) {
 	if err != nil {
 		return Traffic{}, err
 	}
+	for _, m := range members {
+		if !m.before(countsOneListener) && m.before(countsAllListeners) {
+			return Traffic{}, fmt.Errorf("%s is etcd %s, which counts the calls to only one of its client URLs", m.url, m.status.Load().Version)
+		}
+	}
 	var sum Traffic
 	err = c.own.atRest(ctx, func(ctx context.Context) (err error) {
 		sum, err = c.othersTraffic(ctx, members)

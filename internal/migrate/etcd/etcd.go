@@ -24,7 +24,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -38,6 +37,16 @@ const window = 16 << 20
 
 // The versions whose fence and file have been checked.
 var oldest, firstUnknown = semver.Version{Major: 3, Minor: 5}, semver.Version{Major: 3, Minor: 8}
+
+// The releases from which etcd needs less care.
+var (
+	// keepsLastDeletions is safely past the fixes by which a compaction keeps the deletions at its own revision.
+	keepsLastDeletions = semver.Version{Major: 3, Minor: 5, Patch: 21}
+	// stacksAlarms is the first in which a new alarm does not take the place of the last.
+	stacksAlarms = semver.Version{Major: 3, Minor: 6}
+	// From countsOneListener until countsAllListeners, the metrics have the calls to only one client URL.
+	countsOneListener, countsAllListeners = semver.Version{Major: 3, Minor: 6}, semver.Version{Major: 3, Minor: 6, Patch: 6}
+)
 
 // ErrNotSent is in the error of a call that etcd has certainly not carried out.
 var ErrNotSent = errors.New("cannot use etcd")
@@ -58,6 +67,7 @@ type Settings struct {
 type Cluster struct {
 	settings Settings
 	accept   func(cluster uint64) error
+	vet      Vet
 	members  []*member
 	current  atomic.Int32
 	token    atomic.Pointer[string]
@@ -65,17 +75,9 @@ type Cluster struct {
 	own      *tally
 }
 
-type member struct {
-	*grpc.ClientConn
-	place int32
-	url   string
-	// status is its last answer to a greeting.
-	status atomic.Pointer[pb.StatusResponse]
-}
-
 // Open makes no connection yet. accept says why a member of that cluster must not be used.
-func Open(settings Settings, accept func(cluster uint64) error) (*Cluster, error) {
-	c := &Cluster{settings: settings, accept: accept, own: newTally()}
+func Open(settings Settings, accept func(cluster uint64) error, vet Vet) (*Cluster, error) {
+	c := &Cluster{settings: settings, accept: accept, vet: vet, own: newTally()}
 	c.token.Store(new(""))
 	pace := backoff.DefaultConfig
 	pace.BaseDelay, pace.MaxDelay = 100*time.Millisecond, time.Second
@@ -85,7 +87,8 @@ func Open(settings Settings, accept func(cluster uint64) error) (*Cluster, error
 		if scheme == "https" {
 			security = credentials.NewTLS(settings.TLS)
 		}
-		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
+		m := &member{place: int32(i), url: url}
+		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithContextDialer(m.dial),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: pace, MinConnectTimeout: greetingLimit}),
 			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(4*window),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
@@ -94,7 +97,7 @@ func Open(settings Settings, accept func(cluster uint64) error) (*Cluster, error
 			c.Close()
 			return nil, err
 		}
-		c.members = append(c.members, &member{ClientConn: conn, place: int32(i), url: url})
+		m.ClientConn, c.members = conn, append(c.members, m)
 	}
 	return c, nil
 }
@@ -130,24 +133,19 @@ func (c *Cluster) Identify(ctx context.Context) (id uint64, _ error) {
 	return id, nil
 }
 
-// greet finds out who answers on a connection that is new.
+// greet finds out who answers.
 func (c *Cluster) greet(ctx context.Context, m *member) error {
-	if m.GetState() != connectivity.Ready || m.status.Load() == nil {
-		ctx, cancel := context.WithTimeout(ctx, greetingLimit)
-		defer cancel()
-		err := c.asRoot(ctx, m, func(ctx context.Context, m *member) error {
-			reply, err := pb.NewMaintenanceClient(m).Status(ctx, &pb.StatusRequest{})
-			if err == nil {
-				m.status.Store(reply)
-			}
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %s", m.url, status.Convert(err).Message())
-		}
+	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+	defer cancel()
+	var its *pb.StatusResponse
+	err := c.asRoot(ctx, m, func(ctx context.Context, m *member) (err error) {
+		its, err = pb.NewMaintenanceClient(m).Status(ctx, &pb.StatusRequest{})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %s", m.url, status.Convert(err).Message())
 	}
-	its := m.status.Load()
-	if v, err := semver.NewVersion(its.Version); err != nil || v.LessThan(oldest) || !v.LessThan(firstUnknown) {
+	if m.status.Store(its); m.before(oldest) || !m.before(firstUnknown) {
 		return fmt.Errorf("%s is etcd %q, and a migration needs 3.5, 3.6 or 3.7", m.url, its.Version)
 	}
 	if err := c.accept(its.Header.GetClusterId()); err != nil {
@@ -156,11 +154,50 @@ func (c *Cluster) greet(ctx context.Context, m *member) error {
 	return nil
 }
 
+// approve returns why a member must not be used. One that has been out of touch is examined, once for all who wait.
+func (c *Cluster) approve(ctx context.Context, m *member) error {
+	if m.approved() {
+		return nil
+	}
+	select {
+	case outcome := <-m.examinations.DoChan("", func() (any, error) { return nil, c.examine(context.WithoutCancel(ctx), m) }):
+		return outcome.Err
+	case <-ctx.Done():
+		return fmt.Errorf("%s: %w", m.url, ctx.Err())
+	}
+}
+
+func (c *Cluster) examine(ctx context.Context, m *member) error {
+	if err := c.greet(ctx, m); err != nil {
+		return err
+	} else if m.status.Load().IsLearner {
+		return fmt.Errorf("%s is a learner", m.url)
+	}
+	ctx, cancel := context.WithTimeout(needingLeader(ctx), historyLimit)
+	defer cancel()
+	connection := m.connections.Load()
+	err := c.vet(ctx, func(ctx context.Context, h History) error {
+		return c.asRoot(ctx, m, func(ctx context.Context, m *member) error { return c.requireHistory(ctx, m, h) })
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", m.url, err)
+	}
+	m.examined.Store(connection)
+	return nil
+}
+
+func needingLeader(ctx context.Context) context.Context {
+	return metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+}
+
 func (c *Cluster) pick(ctx context.Context) (*member, error) {
+	if len(c.members) == 0 {
+		return nil, fmt.Errorf("%w without --migrate-from", ErrNotSent)
+	}
 	var err error
 	for began, tries := time.Now(), 1; ; tries++ {
 		m := c.members[c.current.Load()]
-		greeting := c.greet(ctx, m)
+		greeting := c.approve(ctx, m)
 		if greeting == nil {
 			return m, nil
 		}
@@ -182,11 +219,34 @@ func (c *Cluster) use(ctx context.Context, calls func(context.Context, *member) 
 	if err != nil {
 		return err
 	}
-	err = c.asRoot(metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader), m, calls)
-	if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded || errors.Is(err, errStalled) {
+	connection := m.connections.Load()
+	err = c.asRoot(needingLeader(ctx), m, calls)
+	if err == nil && m.connections.Load() != connection {
+		err = status.Error(codes.Unavailable, "etcd answered on a new connection")
+	}
+	switch code := status.Code(err); {
+	case code == codes.Unavailable, errors.Is(err, ErrGoneBack):
+		m.examined.Store(0) // behind a proxy, a restart breaks no connection
+		c.leave(m)
+	case code == codes.DeadlineExceeded, errors.Is(err, errStalled):
 		c.leave(m)
 	}
 	return err
+}
+
+// Reach returns why etcd cannot be used. An answer that is queued behind a snapshot or a backlog of changes is not missed.
+func (c *Cluster) Reach(ctx context.Context) error {
+	received := func() (bytes int64) {
+		for _, m := range c.members {
+			bytes += m.received.Load()
+		}
+		return bytes
+	}
+	before := received()
+	if _, err := c.Revision(ctx); received()-before < flowBytes {
+		return err
+	}
+	return nil
 }
 
 // denials are how etcd refuses a caller who is not known to be root.

@@ -2,25 +2,49 @@ package etcd
 
 // A fence is a CORRUPT alarm, under an ID that is no member's. It goes through etcd's log and outlasts restarts.
 // Past it, etcd refuses writes of keys, compactions, grants and revocations, and so ends no lease.
+//
+// etcd 3.5 obeys only the kind of alarm that came last, and raises NOSPACE by itself, even for a put that the fence
+// refuses. A second alarm of a kind changes nothing. So there a NOSPACE alarm under the same ID goes first.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// RaiseFence fences etcd.
-func (c *Cluster) RaiseFence(ctx context.Context, id uint64) error {
-	_, err := Call[Reply](ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: id, Alarm: pb.AlarmType_CORRUPT})
-	return err
+// Fence returns the alarms that fence this etcd, in the order in which to raise them.
+func (c *Cluster) Fence(ctx context.Context) []pb.AlarmType {
+	var early atomic.Bool
+	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
+		m := c.members[i]
+		if _ = c.greet(ctx, m); m.status.Load() != nil && m.before(stacksAlarms) { // one that is down counts as it last was
+			early.Store(true)
+		}
+		return nil
+	})
+	if early.Load() {
+		return []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT}
+	}
+	return []pb.AlarmType{pb.AlarmType_CORRUPT}
 }
 
-// LiftFence lifts one fence, and leaves any other.
-func (c *Cluster) LiftFence(ctx context.Context, id uint64) error {
-	_, err := Call[Reply](ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: id, Alarm: pb.AlarmType_CORRUPT})
+// RaiseFence raises the alarms of a [Cluster.Fence].
+func (c *Cluster) RaiseFence(ctx context.Context, id uint64, fence []pb.AlarmType) error {
+	for _, alarm := range fence {
+		if _, err := Call[Reply](ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: id, Alarm: alarm}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Disarm clears one alarm, and leaves any other.
+func (c *Cluster) Disarm(ctx context.Context, alarm *pb.AlarmMember) error {
+	_, err := Call[Reply](ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
 	return err
 }
 

@@ -4,9 +4,9 @@ import "time"
 
 // For changes.go.
 const (
-	// A member has stalled if it sends nothing of what it owes for stallTime. One pass may take passLimit.
-	stallTime = time.Second
-	passLimit = 30 * time.Second
+	// A member has stalled if it sends nothing of what it owes for stallTime. A pass may bring next to nothing for passSilence.
+	stallTime   = time.Second
+	passSilence = 30 * time.Second
 )
 
 // For clients.go.
@@ -22,6 +22,8 @@ const (
 	// greetingLimit is how long a member has to say who it is, and loginLimit to check a password.
 	greetingLimit = 2 * time.Second
 	loginLimit    = 10 * time.Second
+	// historyLimit is how long it has to show that it has not gone back.
+	historyLimit = 2 * time.Second
 	// memberPause follows when no member has answered. After memberTimeout a call is not sent.
 	memberPause   = 20 * time.Millisecond
 	memberTimeout = time.Second

@@ -1,0 +1,60 @@
+//go:build external
+
+package migrationtest
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// Promises: move-1, move-3.
+func TestTheFenceOfEtcd35OutlastsItsSpaceAlarm(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--quota-backend-bytes=1000000"}})
+	old := m.client(m.etcd)
+	m.ok(old.Put(m.ctx, "k/held", ""))
+	m.follow(1)
+	m.cut("--ignore-clients")
+	if _, err := old.Put(m.ctx, "large", strings.Repeat("x", 1_000_000)); !errors.Is(err, rpctypes.ErrNoSpace) {
+		t.Fatalf("a put over the quota gave %v", err)
+	}
+	m.requireFenced(old, 1)
+}
+
+// Promises: move-3.
+func TestAFailedCutLiftsBothAlarmsOfEtcd35(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}})
+	last := m.intercept(1).hold(triesFence)
+	cut := m.startCut("3s")
+	m.await(last)
+	m.ok(m.client(m.ours).Put(m.ctx, "waited", ""))
+	m.requireFailure(cut, "etcd goes on as before")
+	m.cut("--ignore-clients") // which any alarm would stop
+}
+
+// Promises: move-1.
+func TestADeletionAtTheCompactedRevisionOfAnEarlyEtcd35IsCopied(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5.12"}})
+	old := m.client(m.etcd)
+	m.ok(old.Put(m.ctx, "deleted", ""))
+	m.follow(1)
+	m.ours.KillAll()
+	both, err := old.Txn(m.ctx).Then(clientv3.OpPut("put", ""), clientv3.OpDelete("deleted")).Commit()
+	m.check(err)
+	m.ok(old.Compact(m.ctx, both.Header.Revision, clientv3.WithCompactPhysical()))
+	m.check(m.ours.StartAll())
+	m.requireWritesSoon()
+	m.cut()
+}
+
+func TestACutDoesNotTrustTheMetricsOfAnEarlyEtcd36(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.6.4"}})
+	m.follow(1)
+	m.check(m.run(false, "cannot tell whether etcd has other clients", "cut"))
+	m.cut("--ignore-clients")
+}
