@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -30,6 +31,8 @@ import (
 type interceptor struct {
 	etcd *grpc.ClientConn
 	life context.Context
+	// afterSnapshot is called when etcd has sent one, before its caller learns that it is whole.
+	afterSnapshot atomic.Pointer[func()]
 
 	mu    sync.Mutex
 	traps []*trap
@@ -108,6 +111,9 @@ func (i *interceptor) pass(_ any, caller grpc.ServerStream) error {
 		if err = etcd.RecvMsg(reply); err == nil {
 			err = caller.SendMsg(reply)
 		}
+	}
+	if after := i.afterSnapshot.Load(); after != nil && method == pb.Maintenance_Snapshot_FullMethodName {
+		(*after)()
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

@@ -88,7 +88,7 @@ func TestALearnerOfEtcdIsPassedOver(t *testing.T) {
 		"--listen-client-urls="+clients, "--advertise-client-urls="+clients, "--initial-cluster-state=existing", "--initial-cluster=learner="+peers+","+voter.Name+"="+voter.PeerURL)
 	exited, err := cluster.StartChild(learner, nil)
 	m.check(err)
-	t.Cleanup(func() { <-exited })
+	t.Cleanup(func() { t.Log("the learner has ended:", <-exited) })
 	old := m.client(m.etcd)
 	m.soon(func(ctx context.Context) error { _, err := old.Status(ctx, clients); return err })
 	m.ours = clustertest.New(t, cluster.Options{Size: 1, Flags: []string{from(clients, voter.ClientURL)}})

@@ -4,10 +4,9 @@ package migrationtest
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
@@ -47,23 +46,17 @@ func TestAChangeOfAPasswordThatMissesTheCutIsNotAcknowledged(t *testing.T) {
 
 // Promises: move-1.
 func TestAPasswordIsCopiedThoughNewRolesOvertakeEverySnapshot(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1})
-	m.ok(m.client(m.etcd).Put(m.ctx, "ballast", strings.Repeat("x", 1<<20)))
-	m.addUsers(m.client(m.etcd))
-	link := m.newLink()
-	m.followAsRoot(from(link.url))
-	link.bytesPerSecond.Store(1 << 20)
-	old := m.client(m.etcd, "root", "r")
-	m.ok(old.UserChangePassword(m.ctx, "app", "changed"))
-	logins, roles, seen := pb.NewAuthClient(m.ours.Node(0).Conn()), 0, link.carried.Load()
-	m.soon(func(ctx context.Context) error {
-		if now := link.carried.Load(); now-seen > 256<<10 { // a snapshot is under way
-			seen, roles = now, roles+1
-			m.ok(old.RoleAdd(m.ctx, fmt.Sprint("role", roles)))
-		}
-		_, err := logins.Authenticate(ctx, &pb.AuthenticateRequest{Name: "app", Password: "changed"})
-		return err
-	})
+	m, between := newInterceptedMove(t, 1)
+	ours := m.client(m.ours)
+	m.ok(ours.UserAdd(m.ctx, "root", "old"))
+	m.ok(ours.UserGrantRole(m.ctx, "root", "root"))
+	between.afterSnapshot.Store(new(func() { _, _ = ours.RoleAdd(m.ctx, rand.Text()) }))
+	m.ok(ours.UserChangePassword(m.ctx, "root", "new"))
+	between.afterSnapshot.Store(nil)
+	m.ok(ours.UserAdd(m.ctx, "last", "change"))
+	m.cut("--ignore-clients")
+	m.ok(ours.AuthEnable(m.ctx))
+	m.ok(ours.Authenticate(m.ctx, "root", "new"))
 }
 
 func TestDeniedWritesSpendNoRateLimitBeforeTheCut(t *testing.T) {
