@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 )
@@ -28,7 +29,7 @@ func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRe
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	reply, err := s.replica.Leases().TTLs.TimeToLive(ctx, s.credential(ctx), request)
+	reply, err := s.replica.Leases().TTLs.TimeToLive(memory.WithClaim(ctx, rpc.StreamOf(ctx).Claim()), s.credential(ctx), request)
 	return signed[*pb.LeaseTimeToLiveResponse](s.server, reply, err)
 }
 

@@ -111,12 +111,20 @@ func (s maintenanceService) Downgrade(ctx context.Context, _ *pb.DowngradeReques
 	return nil, status.Error(codes.Unimplemented, "swapline: there is no older etcd format to downgrade to")
 }
 
+// backupBytes is about what a backup holds while it waits for its client: an extent, and its buffers.
+const backupBytes = 2 << 20
+
 // Snapshot streams a backup. The checkpoint bounds its own pin if the client stops reading.
 func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	ctx := stream.Context()
 	if err := s.authorizeRoot(ctx); err != nil {
 		return err
 	}
+	account := rpc.StreamOf(ctx).Account()
+	if !account.Try(backupBytes) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	defer account.Add(-backupBytes)
 	checkpoint, err := s.replica.File().Checkpoint(ctx)
 	if err != nil {
 		return err

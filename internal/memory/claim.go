@@ -16,10 +16,16 @@ type Claim struct {
 	bytes    int64
 	oversize bool
 	aside    bool // it is oversize, and has given up the place
+	// encumbered is set if the account holds bytes that only the end of this call gives back.
+	encumbered bool
 }
 
 // Claim returns an empty claim.
 func (a *Account) Claim() Claim { return Claim{account: a} }
+
+// Encumber says that the account holds the call's request too, until the call ends. Requests could
+// then keep their own replies waiting for ever, so Await may take the oversize place for any size.
+func (c *Claim) Encumber() { c.encumbered = true }
 
 // Bytes returns the size of the claim.
 func (c *Claim) Bytes() int64 { return c.bytes }
@@ -105,9 +111,13 @@ func (c *Claim) Await(ctx context.Context, bytes int64) error {
 	c.Release()
 	p := c.Pool()
 	if bytes <= p.largestOrdinary() {
-		err := c.account.Wait(ctx, bytes)
+		var wayOut chan struct{}
+		if c.encumbered {
+			wayOut = p.oversize
+		}
+		took, err := c.account.waitOrTake(ctx, bytes, wayOut)
 		if err == nil {
-			c.bytes = bytes
+			c.bytes, c.oversize = bytes, took
 		}
 		return err
 	}

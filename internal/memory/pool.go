@@ -144,11 +144,17 @@ type waiter struct {
 // Wait charges n bytes once they are within the account's share. It gives ErrShort
 // if ctx ends first. The caller must hold nothing that it would give back only after this.
 func (a *Account) Wait(ctx context.Context, n int64) error {
+	_, err := a.waitOrTake(ctx, n, nil)
+	return err
+}
+
+// waitOrTake is Wait, but takes a place in a channel instead, and charges nothing, if that comes first.
+func (a *Account) waitOrTake(ctx context.Context, n int64, place chan struct{}) (took bool, _ error) {
 	p := a.pool
 	p.mu.Lock()
 	if (len(p.waiting) == 0 || n <= passingBytes) && a.tryWithin(n, p.bulkSize()) {
 		p.mu.Unlock()
-		return nil
+		return false, nil
 	}
 	w := &waiter{account: a, bytes: n, granted: make(chan struct{})}
 	if p.waiting = append(p.waiting, w); len(p.waiting) == 1 {
@@ -157,18 +163,25 @@ func (a *Account) Wait(ctx context.Context, n int64) error {
 	p.mu.Unlock()
 	select {
 	case <-w.granted:
-		return nil
+		return false, nil
+	case place <- struct{}{}:
+		took = true
 	case <-ctx.Done():
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	select {
 	case <-w.granted:
-		return nil
+		if took {
+			<-place
+		}
+		return false, nil
 	default:
-		w.left = true
-		return ErrShort
 	}
+	if w.left = true; !took {
+		return false, ErrShort
+	}
+	return true, nil
 }
 
 // usher serves those who wait, the oldest first among those that fit.

@@ -209,6 +209,7 @@ func (s *Stream) admit(requestSize int) bool {
 	if requestSize > maxInlineRequest { // MaxCalls bounds the small ones
 		s.requestSize = requestSize
 		c.account.Add(int64(requestSize))
+		s.claim.Encumber()
 	}
 	s.admitted = true
 	s.recharge()
@@ -223,9 +224,7 @@ func (s *Stream) release() {
 	if !s.streaming() {
 		c.unary--
 	}
-	if s.requestSize > 0 {
-		c.account.Add(-int64(s.requestSize))
-	}
+	s.dropRequest()
 	s.claim.Release()
 	s.admitted = false
 	s.recharge()
@@ -312,7 +311,9 @@ func (s *Stream) resume(err error) {
 			break
 		}
 		if !s.stepReady() {
-			s.parked = true
+			if s.parked = true; s.method.stream.ClientStreams { // otherwise the steps may keep the one request
+				s.dropRequest()
+			}
 			c.unlock()
 			return
 		}

@@ -191,7 +191,7 @@ func (s *Stream) payToQueue(size int) (err error) {
 }
 
 // RecvMsg waits for the client's next message. It returns io.EOF after the
-// last; any other error ends the call.
+// last; any other error ends the call. A large message is charged until the handler waits for the next.
 func (s *Stream) RecvMsg(message any) error {
 	input, err := s.awaitMessage()
 	if err != nil {
@@ -206,6 +206,9 @@ func (s *Stream) RecvMsg(message any) error {
 func (s *Stream) awaitMessage() ([]byte, error) {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
+	if s.method.stream.ClientStreams {
+		s.dropRequest()
+	}
 	for !s.receivable() {
 		s.changed.Wait()
 	}

@@ -18,9 +18,9 @@ func (s *Server) Screen(fullMethod string, check func(request []byte) error) {
 	s.unaryMethod(fullMethod).screen = check
 }
 
-// payForDecoding charges the connection with a large request's decoded form, until the call is over.
+// payForDecoding charges the connection with a large request's decoded form, until the call is over or drops it.
 func (s *Stream) payForDecoding(request []byte, shape protoreflect.MessageDescriptor) error {
-	if len(request) <= maxInlineRequest || s.streaming() {
+	if len(request) <= maxInlineRequest {
 		return nil
 	}
 	if screen := s.method.screen; screen != nil {
@@ -34,7 +34,18 @@ func (s *Stream) payForDecoding(request []byte, shape protoreflect.MessageDescri
 		return s.method.refusal
 	}
 	s.requestSize += size // which is the handler's goroutine's until release
+	if !s.streaming() {
+		s.claim.Encumber() // it may have been small while it was compressed
+	}
 	return nil
+}
+
+// dropRequest gives back the charge for a request that the handler has finished with. It needs conn.mu.
+func (s *Stream) dropRequest() {
+	if s.requestSize > 0 {
+		s.conn.account.Add(-int64(s.requestSize))
+		s.requestSize = 0
+	}
 }
 
 // DecodedSize returns about what an encoded message takes once it is decoded.

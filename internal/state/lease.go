@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -91,10 +92,17 @@ func requireLease(r backend.Reader, id int64) (LeaseChange, error) {
 
 // Leases visits every lease.
 func Leases(r backend.Reader, visit func(LeaseChange)) error {
+	return eachLease(r, func(l LeaseChange) error {
+		visit(l)
+		return nil
+	})
+}
+
+func eachLease(r backend.Reader, visit func(LeaseChange) error) error {
 	return schema.Scan(r, schema.LeaseBucket, schema.Span{}, func(key, value []byte) (bool, error) {
 		l, err := decodeLease(key, value)
 		if err == nil {
-			visit(l)
+			err = visit(l)
 		}
 		return true, err
 	})
@@ -255,9 +263,11 @@ func (q *query) timeToLive(req *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveR
 }
 
 func (q *query) listLeases() (*pb.LeaseLeasesResponse, error) {
+	const leaseStatusBytes = 48
 	reply := &pb.LeaseLeasesResponse{Header: q.header()}
-	err := Leases(q.r, func(l LeaseChange) {
+	err := eachLease(q.r, func(l LeaseChange) error {
 		reply.Leases = append(reply.Leases, &pb.LeaseStatus{ID: l.ID})
+		return cmp.Or(q.hold(len(reply.Leases)*leaseStatusBytes), q.step())
 	})
 	return reply, err
 }

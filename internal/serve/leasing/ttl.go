@@ -29,14 +29,22 @@ type TTLs struct {
 	timers    *lease.Timers // nil on a read replica
 }
 
-// TimeToLive asks the leader, since only its timers count.
+// TimeToLive asks the leader, since only its timers count. The lease's keys are an ordinary read, charged to the claim of ctx.
 func (t *TTLs) TimeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
 	if reply, taken, err := t.migration.Forward(ctx, c, req); taken {
 		return reply, err
 	}
-	result := t.timeToLive(ctx, c, req)
+	result := t.timeToLive(ctx, c, &pb.LeaseTimeToLiveRequest{ID: req.ID})
 	t.reads.ShowIndex(result.Index)
-	return result.Reply, result.Err
+	timed, _ := result.Reply.(*pb.LeaseTimeToLiveResponse)
+	if !req.Keys || timed.GetGrantedTTL() == 0 {
+		return result.Reply, result.Err
+	}
+	reply, err := t.reads.Read(ctx, c, req, read.Linearizable)
+	if listed, ok := reply.(*pb.LeaseTimeToLiveResponse); ok {
+		listed.TTL = min(listed.TTL, timed.TTL)
+	}
+	return reply, err
 }
 
 func (t *TTLs) timeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (result state.Result) {
