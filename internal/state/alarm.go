@@ -67,7 +67,11 @@ func checkAlarms(r backend.Reader, k kind, grows bool) error {
 
 // checkFrozenAccounts has CORRUPT stop changes of users and roles too, from cluster version 5.
 func checkFrozenAccounts(r backend.Reader, k kind) error {
-	if k < kindAuthEnable || k > kindRoleRevokePermission {
+	switch k.newRequest().(type) {
+	case *pb.AuthEnableRequest, *pb.AuthDisableRequest,
+		*pb.AuthUserAddRequest, *pb.AuthUserDeleteRequest, *pb.AuthUserChangePasswordRequest, *pb.AuthUserGrantRoleRequest, *pb.AuthUserRevokeRoleRequest,
+		*pb.AuthRoleAddRequest, *pb.AuthRoleDeleteRequest, *pb.AuthRoleGrantPermissionRequest, *pb.AuthRoleRevokePermissionRequest:
+	default:
 		return nil
 	}
 	if version, err := ClusterVersion(r); err != nil || version < compat.Fifth {

@@ -16,9 +16,14 @@ import (
 func TestAFrozenStoreTakesNoChangeOfUsersOrRoles(t *testing.T) {
 	s := start(t, 1)
 	ctx, client := s.within(patience), clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
+	s.succeeds(client.UserAdd(ctx, "root", "secret"))
+	s.succeeds(client.UserGrantRole(ctx, "root", "root"))
+	s.succeeds(client.AuthEnable(ctx))
+	root := clientv3.Config{Endpoints: s.Endpoints(), Username: "root", Password: "secret"}
+	client = clustertest.Client(t, root)
 	s.succeeds(client.UserAdd(ctx, "alice", "secret"))
 	freeze := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}
-	s.succeeds(pb.NewMaintenanceClient(s.Node(0).Conn()).Alarm(ctx, freeze))
+	s.succeeds(pb.NewMaintenanceClient(client.ActiveConnection()).Alarm(ctx, freeze))
 	_, password := client.UserChangePassword(ctx, "alice", "another")
 	_, role := client.RoleAdd(ctx, "late")
 	_, deletion := client.UserDelete(ctx, "alice")
@@ -27,6 +32,7 @@ func TestAFrozenStoreTakesNoChangeOfUsersOrRoles(t *testing.T) {
 			t.Fatalf("a change gave %v", err)
 		}
 	}
-	s.succeeds(client.AlarmDisarm(ctx, new(clientv3.AlarmMember)))
+	s.succeeds(client.Authenticate(ctx, "alice", "secret"))
+	s.succeeds(clustertest.Client(t, root).AlarmDisarm(ctx, new(clientv3.AlarmMember)))
 	s.succeeds(client.UserDelete(ctx, "alice"))
 }

@@ -113,13 +113,25 @@ func (t *Timers) holdForOutage(ctx context.Context, at time.Duration) (bool, err
 	return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, t.opts.AutoHold, silent, all))
 }
 
-// fleetIsBack reports whether nearly as many machines have renewed during an automatic hold as there were before it.
+// fleetIsBack reports whether nearly all the machines from before an automatic hold have renewed during it, or are not yet due to.
 func (t *Timers) fleetIsBack(h state.Hold) bool {
-	enough, back := int(h.Machines-h.Machines/absentShare), map[uint32]bool{}
-	for _, one := range t.pick(enough, func(one timer) bool { return one.holder.back }) {
-		if one.holder.back {
-			back[one.holder.client] = true
+	t.mu.Lock()
+	now := t.clock.now() + time.Since(t.hold.began) // as if the clock had run on
+	t.mu.Unlock()
+	enough, neverSilent := int(h.Machines-h.Machines/absentShare), int(h.Machines-h.Silent)
+	back, overdue := map[uint32]bool{}, map[uint32]bool{}
+	for _, one := range t.pick(enough-neverSilent, func(one timer) bool { return one.holder.back }) {
+		if client := one.holder.client; one.holder.back {
+			back[client] = true
+		} else {
+			overdue[client] = overdue[client] || now-one.heard() > one.holder.patience()
 		}
 	}
-	return len(back) >= enough
+	notDue := 0
+	for client, late := range overdue {
+		if !late && !back[client] {
+			notDue++
+		}
+	}
+	return len(back)+min(notDue, neverSilent) >= enough
 }

@@ -11,8 +11,8 @@ import (
 // A hold times the replicated [state.Hold], on the process's own clock. Like a lease it can end late, never early.
 type hold struct {
 	state.Hold
-	ends time.Time
-	log  *slog.Logger
+	began, ends time.Time
+	log         *slog.Logger
 }
 
 // observe takes the hold as the applier or the file has it, unless a later one is known.
@@ -34,7 +34,7 @@ func (h *hold) observe(next state.Hold) {
 	case h.Held():
 		h.log.Info("the hold on leases has ended, and they age again")
 	}
-	h.Hold, h.ends = next, ends
+	h.Hold, h.began, h.ends = next, time.Now(), ends
 }
 
 func (h *hold) remaining() time.Duration { return max(time.Until(h.ends), 0) }
@@ -49,12 +49,19 @@ func (h *hold) countDown() state.Command {
 
 // ObserveHold takes a change of the hold that the applier has just published.
 func (t *Timers) ObserveHold(h state.Hold) {
+	follows := !t.opts.IsLeader()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.clock.now() // the time up to here passed under the old one
-	before := t.hold.Changed
-	if t.hold.observe(h); t.hold.Changed != before {
+	before := t.hold.Hold
+	if t.hold.observe(h); t.hold.Changed != before.Changed {
 		t.closeRoll()
+		// A follower learns of a hold late, and its clock has run meanwhile. Of an end too, and then its clock has stood still.
+		if follows && !before.Held() && t.rebuild == nil {
+			t.beginRebuild()
+		} else {
+			t.late.Raise()
+		}
 	}
 	t.clock.held = t.hold.Held()
 	t.wake.Raise()

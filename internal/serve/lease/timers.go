@@ -143,6 +143,11 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 func (t *Timers) Rebuild() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.beginRebuild()
+}
+
+// beginRebuild needs t.mu.
+func (t *Timers) beginRebuild() {
 	t.running = table{}
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
 	t.wake.Raise()

@@ -21,3 +21,5 @@
 | [short-lease-lost-with-the-link-to-the-leader](short-lease-lost-with-the-link-to-the-leader.md) | A short lease was lost with its endpoint's link to the leader | replaced |
 | [voter-that-loses-only-its-leader-keeps-clients](voter-that-loses-only-its-leader-keeps-clients.md) | A voter that had lost only its leader kept its lease holders | fixed |
 | [waiting-replica-takes-itself-for-cut-off](waiting-replica-takes-itself-for-cut-off.md) | A replica that was only waiting took itself for cut off | fixed |
+| [hold-learnt-late](hold-learnt-late.md) | A lagging voter spent held time, or kept too much | fixed |
+| [hold-waited-for-long-leases](hold-waited-for-long-leases.md) | Machines that were not due counted as absent | fixed |

@@ -1,0 +1,62 @@
+package lease
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/state"
+)
+
+func TestAFollowerThatLearnsOfAHoldLateTakesTheLeadersTimers(t *testing.T) {
+	const lag = 15 * time.Second
+	for name, lags := range map[string][2]time.Duration{"its start": {lag, 0}, "its end": {0, lag}} {
+		t.Run(name, func(t *testing.T) {
+			withLender(t, func(f *fixture, l *lender) {
+				f.grant(1, 60)
+				for i, hold := range []state.Hold{{Changed: 1, Left: time.Hour}, {Changed: 2}} {
+					l.ObserveHold(hold)
+					time.Sleep(lags[i])
+					f.timers.ObserveHold(hold)
+					time.Sleep(time.Second)
+				}
+				f.expectLeft(1, 59*time.Second-lags[1])
+			})
+		})
+	}
+}
+
+// addLongLeases renews so many leases of an hour once, each on a connection of its own.
+func (f *fleet) addLongLeases(count int64) {
+	for id := int64(fleetSize + 1); id <= fleetSize+count; id++ {
+		f.grant(id, 3600)
+		f.apply(state.KeepAlives([]state.KeepAlive{{ID: id, Client: uint32(id)}}))
+	}
+}
+
+func TestAHoldDoesNotWaitForMachinesThatAreNotDue(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const long = fleetSize / 4
+		f.addLongLeases(long)
+		f.run(fleetSize, fleetTTL)
+		f.run(0, stragglersTime+3*fleetTTL)
+		f.expect(fleetSize+long, true)
+		f.run(fleetSize, stragglersTime+fleetTTL)
+		f.expect(fleetSize+long, false)
+	})
+}
+
+// The long leases still name the connections that the machines had before.
+func TestAFleetThatHasReconnectedIsHeld(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.addLongLeases(fleetSize)
+		f.run(fleetSize, fleetTTL)
+		f.run(0, 2*fleetTTL)
+		var fault error
+		if left := f.leases(); left != 2*fleetSize {
+			fault = fmt.Errorf("%d leases ended", 2*fleetSize-left)
+		}
+		knownbug.Fails(f.t, fault)
+	})
+}
