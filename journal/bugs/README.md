@@ -9,6 +9,7 @@ The [known issues](../../docs/known-issues.md) list all that are open.
 | [Forked history](forked-history/README.md) | A reverted, cloned or restored disk began a second history |
 | [Ranking disks](ranking-disks/README.md) | A forced recovery chose the wrong disk |
 | [Going back](going-back/README.md) | A revert, a restore or an export gave another state than it named |
+| [Following etcd](following-etcd/README.md) | A migration took something for granted about etcd or a replica |
 | [Replicas that differ](differing-replicas/README.md) | A replica served, or was stuck, after a hash mismatch |
 | [Stale membership](stale-membership/README.md) | Replicas disagreed about members or addresses |
 | [Long commands](long-commands/README.md) | One entry held the applier for seconds |

@@ -1,0 +1,22 @@
+# Following etcd
+
+A migration took something for granted about etcd, or about what a replica knows of the migration.
+One examination now decides whether a member of etcd may be used, and the leader and the state refuse what is etcd's to decide.
+
+| Entry | About | Status |
+|---|---|---|
+| [password-change-at-the-cut-is-lost](password-change-at-the-cut-is-lost.md) | A change of a password at the cut was acknowledged, and lost | fixed |
+| [new-read-replica-goes-round-etcd](new-read-replica-goes-round-etcd.md) | A new read replica answered for leases without etcd | fixed |
+| [mirror-follows-a-restored-etcd](mirror-follows-a-restored-etcd.md) | The mirror followed an etcd that had been restored | fixed, but for a restore that leaves no sign |
+| [cut-misses-clients-on-etcds-second-url](cut-misses-clients-on-etcds-second-url.md) | The cut overlooked the clients on one of etcd's URLs | fixed |
+| [space-alarm-lifts-the-fence-of-etcd-35](space-alarm-lifts-the-fence-of-etcd-35.md) | A fenced etcd 3.5 took deletions after its space alarm | fixed |
+| [early-etcd-35-loses-a-deletion](early-etcd-35-loses-a-deletion.md) | The mirror copied half of a transaction from etcd 3.5.12 | fixed |
+| [old-password-works-while-roles-change](old-password-works-while-roles-change.md) | An old password worked for as long as roles kept changing | fixed |
+| [leader-sticks-to-etcds-learner](leader-sticks-to-etcds-learner.md) | The leader stuck to a learner of etcd | fixed |
+| [leader-that-cannot-reach-etcd-keeps-the-lead](leader-that-cannot-reach-etcd-keeps-the-lead.md) | A voter that could not reach etcd kept the lead | fixed |
+| [dead-lease-fails-all-keep-alives](dead-lease-fails-all-keep-alives.md) | One ended lease cost its client all its others | fixed |
+| [voter-that-missed-the-cut-cannot-start](voter-that-missed-the-cut-cannot-start.md) | A voter that had missed the cut could not start | fixed |
+| [read-replica-writes-before-the-copy](read-replica-writes-before-the-copy.md) | A put through a read replica stopped every voter | fixed |
+| [denied-writes-drain-a-rate-limit-before-the-cut](denied-writes-drain-a-rate-limit-before-the-cut.md) | Denied writes used up a rate limit before the cut | fixed |
+| [copy-never-closes-a-gap-of-large-values](copy-never-closes-a-gap-of-large-values.md) | A copy over 30 s of its link behind never caught up | fixed |
+| [recopy-makes-reads-fail-as-damaged](recopy-makes-reads-fail-as-damaged.md) | Reads reported damage while a new snapshot was copied | fixed |

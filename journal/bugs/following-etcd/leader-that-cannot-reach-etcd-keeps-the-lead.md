@@ -1,0 +1,17 @@
+# A voter that could not reach etcd kept the lead
+
+**Status:** fixed.
+
+**Found by** a model-run test of the migration.
+
+**How it showed.** Writes failed at all replicas and leases ended, though two voters reached etcd.
+
+**Cause.** Only the leader calls etcd, and its failures were only noted.
+
+**Fix.** The leader probes etcd. After a failure it asks the voters by `CallEtcdReach`, and after a second it passes the lead to one that succeeded. Earlier releases lack the call, and are not chosen. A mixed cluster was not tested.
+
+**What is left.** By the code, a voter that is preferred as the leader takes the lead back now and then, and gives way again.
+
+**Cost.** Five reads of etcd a second, and a new peer call.
+
+**Tests.** `TestALeaderThatCannotReachEtcdGivesWayToAVoterThatCan` (lab/migrationtest).

@@ -1,0 +1,15 @@
+# A fenced etcd 3.5 took deletions after its space alarm
+
+**Status:** fixed.
+
+**Found by** a model-run test of the migration.
+
+**How it showed.** A refused put raised `NOSPACE`, and etcd then acknowledged a deletion.
+
+**Cause.** In 3.5 the first alarm of a kind takes the place of the other kind.
+
+**Fix.** The fence of 3.5 is `NOSPACE` and then `CORRUPT`, so etcd's own alarm is never the first. Refusing to cut near the quota was not needed.
+
+**Cost.** The pause has one more commit of etcd's, and waits for the writes under way. If a cut fails between the two alarms, writes can be refused for space until the first is lifted. A leader of the fourth release lifts only `CORRUPT`.
+
+**Tests.** `TestTheFenceOfEtcd35OutlastsItsSpaceAlarm` (lab/migrationtest).
