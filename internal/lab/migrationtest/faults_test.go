@@ -22,6 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/history"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/migrate"
 )
@@ -262,10 +263,8 @@ func TestAuthenticationThatCannotBeCopiedLetsNobodyThrough(t *testing.T) {
 	}
 }
 
-// An etcd that is restored from a backup can keep its ID, and use its revisions again. Here its last changes are the same too.
-//
-// Promises: move-3.
-func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
+// newMoveFromARestoredEtcd has an etcd that has kept its ID, and used its revisions again. Only "key" differs, and not its last changes.
+func newMoveFromARestoredEtcd(t *testing.T) *move {
 	m := newMove(t, cluster.Options{Size: 1})
 	write := func(value string) {
 		old := m.client(m.etcd)
@@ -281,6 +280,28 @@ func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
 	m.check(m.etcd.StartAll())
 	write("two")
 	m.check(m.ours.StartAll())
+	return m
+}
+
+func TestAMirrorNoticesARestoredEtcdWhoseLastChangesAreTheSame(t *testing.T) {
+	m := newMoveFromARestoredEtcd(t)
+	var fault error
+	m.soon(func(ctx context.Context) error {
+		read, err := pb.NewKVClient(m.ours.Node(0).Conn()).Range(ctx, &pb.RangeRequest{Key: []byte("key")})
+		if err != nil {
+			return m.run(true, "etcd has gone back", "status")
+		}
+		if len(read.Kvs) != 1 || string(read.Kvs[0].Value) != "two" {
+			fault = fmt.Errorf("a linearizable read gave %v", read.Kvs)
+		}
+		return nil
+	})
+	knownbug.Fails(t, fault)
+}
+
+// Promises: move-3.
+func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
+	m := newMoveFromARestoredEtcd(t)
 	m.eventually(func() error { return m.run(false, `the stores differ at revision 42: etcd has "key"`, "cut") })
 	if m.etcdIsFenced() {
 		t.Error("etcd is fenced")
