@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,8 +70,7 @@ func summarize(disk *store.Store) (fileSummary, error) {
 func (s *starter) situation() situation {
 	now := s.opened
 	now.disk, now.now, now.newCluster, now.newStore = *s.store.Identity(), trouble.Wall(), datadir.NewID(), state.NewStoreID()
-	now.listening = s.listener.listening()
-	now.claims, now.later = s.claims.all()
+	now.listening, now.claims = s.listener.listening(), s.claims.all()
 	for url, c := range now.claims {
 		c.forked = epoch.Compare(s.store.DigestedFor(now.disk.Accepted, c.History), c.History) == epoch.Forked
 		now.claims[url] = c
@@ -94,11 +92,6 @@ func (s *starter) Join(ctx context.Context) error {
 	}
 	s.listener.start()
 	defer s.obstacle.Store(nil)
-	var announcer sync.WaitGroup
-	defer announcer.Wait()
-	joining, joined := context.WithCancel(ctx)
-	defer joined()
-	announcer.Go(func() { s.announce(joining) })
 	outside, contested := newComplaints(s.logger, "not in a cluster yet"), newComplaints(s.logger, "refusing clients")
 	for {
 		now, err := s.observe(ctx)
@@ -150,8 +143,7 @@ func (s *starter) observe(ctx context.Context) (situation, error) {
 	if err := s.remember(before, before.inviters); err != nil {
 		return before, err
 	}
-	s.claims.collect(ctx, s.surveyor, before.silent())
-	s.claims.learn(ctx, s.surveyor, s.situation())
+	s.claims.collect(ctx, s.surveyor, before.unheard())
 	answers := s.survey(ctx, before.toAsk())
 	after := s.situation()
 	after.answers = answers

@@ -29,8 +29,6 @@ type Accepted struct {
 	Cluster uint64
 	// ReadReplica is set for a disk that founds nothing, and has only had its log applied.
 	ReadReplica bool
-	// Incomplete is set if the log is damaged or missing, so that the file may lack writes which the disk once had.
-	Incomplete bool
 	// Kept lists the paths that only an operator may delete.
 	Kept []string
 }
@@ -79,33 +77,27 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 	if err := live.RequireOwnStore(); err != nil { // only now, as the log may have had the cut
 		return Accepted{}, err
 	}
-	return describe(dir)
-}
-
-func describe(dir *datadir.Dir) (Accepted, error) {
-	cluster, mark, err := dir.Live().Origin()
-	return Accepted{Mark: mark, Cluster: cluster, Incomplete: mark.Index > 0 && !sealed(dir.Live()), Kept: dir.Kept()}, err
+	cluster, mark, err := live.Origin()
+	return Accepted{Mark: mark, Cluster: cluster, Kept: dir.Kept()}, err
 }
 
 // completeReadReplica applies the log, so that the file alone can be restored. All of it was committed.
 func completeReadReplica(ctx context.Context, dir *datadir.Dir, id datadir.Identity, logger *slog.Logger) (Accepted, error) {
-	live := dir.Live()
-	wasSealed := sealed(live)
-	if err := applyLog(ctx, live, id, logger); err != nil {
+	if err := applyLog(ctx, dir.Live(), id, logger); err != nil {
 		return Accepted{}, err
 	}
-	if _, err := sealIfComplete(live, wasSealed, logger); err != nil {
+	if err := backend.Seal(dir.Live().State()); err != nil {
 		return Accepted{}, err
 	}
-	disk, err := describe(dir)
+	cluster, mark, err := dir.Live().Origin()
 	if err == nil {
-		id, err = live.Identity() // the log may have raised its version
+		id, err = dir.Live().Identity() // the log may have raised its version
 	}
 	if err != nil {
 		return Accepted{}, err
 	}
-	id.AcceptedAt, disk.ReadReplica = disk.Index, true
-	return disk, live.SaveIdentity(id)
+	id.AcceptedAt = mark.Index
+	return Accepted{Mark: mark, Cluster: cluster, ReadReplica: true, Kept: dir.Kept()}, dir.Live().SaveIdentity(id)
 }
 
 // seedOrBlank gives the live disk the seed and the regions of a plan. Until that is done, it has the plan's pledge.
@@ -139,8 +131,6 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 			return err
 		}
 	}
-	restored := old.Seed != nil && !old.Seed.Accepted // and so has had no log
-	wasComplete := restored || sealed(live)
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
 	disowned := datadir.Identity{Members: old.Members, Accepted: history, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions}
@@ -155,9 +145,9 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 		return err
 	}
 	applied := seed.Contents.Index
-	spent, err := sealIfComplete(live, wasComplete, logger)
-	if err == nil && !spent {
-		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied)
+	end, err := logEnd(live, logger)
+	if store.Doubted(err) || err == nil && end > applied {
+		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied, "damage", err)
 		err = dir.Keep(live.Log())
 	} else if err == nil {
 		err = live.EraseLog()
@@ -170,6 +160,9 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 	}
 	if old.Dispute != nil {
 		logger.Warn("this disk's state was in dispute, and may be the wrong one")
+	}
+	if err := backend.Seal(live.State()); err != nil {
+		return err
 	}
 	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Dispute: old.Dispute, Regions: plan.Regions})
 }
@@ -207,4 +200,14 @@ func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *
 		return file.Flush(running)
 	})
 	return group.Wait()
+}
+
+// logEnd returns the index of the log's last entry, if the log is whole.
+func logEnd(d datadir.Disk, logger *slog.Logger) (uint64, error) {
+	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, Logger: logger, Metrics: prometheus.NewRegistry()})
+	if err != nil {
+		return 0, err
+	}
+	last, _ := log.LastIndex()
+	return last, log.Close()
 }
