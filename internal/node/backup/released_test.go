@@ -82,8 +82,11 @@ func TestEachReleasesLogAppliesAsItDid(t *testing.T) {
 			batch := file.Begin()
 			for _, e := range entriesAfter(t, dir.Live(), file.Flushed(), t.Logf) {
 				if entry := apply.FromLog(e); entry.Index <= want.Index {
-					_, err := state.Apply(batch, entry.Index, entry.Term, entry.Command, false, new(state.Effects))
+					result, err := state.Apply(batch, entry.Index, entry.Term, entry.Command, false, new(state.Effects))
 					check(t, err)
+					check(t, state.ExtendDigest(batch, entry.Index, func(uint64) state.Fingerprint {
+						return state.Fingerprint{Sum: entry.Fingerprint, Revision: result.Revision}
+					}))
 				}
 			}
 			batch.Publish()

@@ -15,9 +15,14 @@
 | [idle-watch-with-long-metadata-is-cut](idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled | fixed |
 | [large-writes-get-small-ones-refused](large-writes-get-small-ones-refused.md) | A flood of large writes got small ones refused | open in part |
 | [leaked-watchers-escape-the-budget](leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit | fixed |
+| [lease-key-lists-fill-the-leaders-memory](lease-key-lists-fill-the-leaders-memory.md) | A lease's keys filled the leader's memory | fixed |
+| [lease-lists-escape-the-budget](lease-lists-escape-the-budget.md) | Lists of leases escaped the budget | fixed |
 | [listing-again-doubles-memory](listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again | open in part |
 | [reply-dropped-for-a-larger-one](reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one | replaced |
+| [reply-waits-for-its-own-requests-memory](reply-waits-for-its-own-requests-memory.md) | A reply waited for its own request's memory | open in part |
 | [slow-reader-cut-by-others-large-reads](slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third | fixed |
 | [slow-sorted-list-refuses-all-others](slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused | fixed |
+| [stream-requests-escape-the-memory-budget](stream-requests-escape-the-memory-budget.md) | Streams' requests were charged to nobody | fixed |
+| [unread-backups-escape-the-budget](unread-backups-escape-the-budget.md) | Unread backups escaped the budget | fixed |
 | [unread-keepalive-replies](unread-keepalive-replies.md) | Keep-alives whose answers were not read escaped the memory budget | fixed |
 | [unread-watch-replies-escape-the-budget](unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged | fixed |
