@@ -7,7 +7,6 @@ package api
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -77,7 +76,7 @@ func waiting(desc grpc.ServiceDesc, name string) *grpc.ServiceDesc {
 
 // hold runs a call that may last, and charges its connection meanwhile.
 func (s lockService) hold(ctx context.Context, request proto.Message, handler func() error) error {
-	claim := rpc.StreamOf(ctx).AccountIn(s.replica.Watches().Pool()).Claim()
+	claim := rpc.StreamOf(ctx).Account().Claim()
 	defer claim.Release()
 	if !claim.TryGrow(waiterBytes+requestCopies*int64(proto.Size(request))) || claim.Oversize() {
 		return rpctypes.ErrGRPCRequestTooManyRequests
@@ -87,21 +86,9 @@ func (s lockService) hold(ctx context.Context, request proto.Message, handler fu
 
 func (s lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (reply *v3lockpb.LockResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		// An earlier call with this lease, at a slower replica, can write the key after this one and then take it back.
-		// So a waiter whose key has gone queues again, unless its lease has gone too.
-		for again := false; ; again = true {
-			key, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, IgnoreValue: true}, errSessionExpired)
-			reply = &v3lockpb.LockResponse{Header: header, Key: key.GetKey()}
-			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
-				return errSessionExpired
-			}
-			if request.Lease == 0 || !errors.Is(err, errSessionExpired) {
-				return err
-			}
-			if ctx.Err() != nil {
-				return status.FromContextError(ctx.Err()).Err()
-			}
-		}
+		key, header, err := s.contend(ctx, request.Name, request.Lease, nil, errSessionExpired)
+		reply = &v3lockpb.LockResponse{Header: header, Key: key.GetKey()}
+		return err
 	})
 	return reply, err
 }
@@ -113,7 +100,7 @@ func (s lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest
 
 func (s lockService) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (reply *v3electionpb.CampaignResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		key, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
+		key, header, err := s.contend(ctx, request.Name, request.Lease, request.Value, errNotLeader)
 		reply = &v3electionpb.CampaignResponse{Header: header, Leader: key}
 		return err
 	})
@@ -156,9 +143,6 @@ func (s lockService) Leader(ctx context.Context, request *v3electionpb.LeaderReq
 func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	ctx, all := stream.Context(), contenders(request.Name, pb.RangeRequest_ASCEND)
 	return s.hold(ctx, request, func() error {
-		if err := s.guard.Read(s.credential(ctx), all); err != nil {
-			return err
-		}
 		var sent int64 // the revision of the last value
 		send := func(revision int64, kv *mvccpb.KeyValue) {
 			if kv.ModRevision != sent {
@@ -198,9 +182,8 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 }
 
 // contend puts the caller's key, and returns once it is the oldest. It fails with lost if the key goes meanwhile.
-// rewrite is the put, less its key, for a key that is there already.
-func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRequest, lost error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
-	lease, private := rewrite.Lease, rewrite.Lease == 0
+func (s lockService) contend(ctx context.Context, name []byte, lease int64, value []byte, lost error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
+	private := lease == 0
 	if private {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
@@ -209,9 +192,9 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 		lease = granted.ID
 	}
 	own := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, lease), Lease: lease}
-	rewrite.Key, rewrite.Lease = own.Key, lease
-	enter := ifCreatedAt(own.Key, 0, putOp(&pb.PutRequest{Key: own.Key, Value: rewrite.Value, Lease: lease}))
-	enter.Failure = []*pb.RequestOp{putOp(rewrite), rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
+	put := putOp(&pb.PutRequest{Key: own.Key, Value: value, Lease: lease})
+	enter := ifCreatedAt(own.Key, 0, put)
+	enter.Failure = []*pb.RequestOp{put, rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
 	lasting, cancel := pastCaller(ctx)
 	entered, err := s.kv.Txn(lasting, enter)
 	if cancel(); err != nil {
@@ -275,7 +258,7 @@ func pastCaller(ctx context.Context) (context.Context, context.CancelFunc) {
 // patiently repeats a read through an election or an overload, which must not cost a waiter its place. A dispute ends the wait.
 func patiently[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
 	for s.replica.Verdict().ForStream(health.Data) != health.Redirect {
-		if reply, err := queryKeys[R](ctx, s, request, read.Linearizable); !refused(err) || !wait.Sleep(ctx, readyPoll) {
+		if reply, err := query[R](ctx, s, request, read.Linearizable); !refused(err) || !wait.Sleep(ctx, readyPoll) {
 			return reply, err
 		}
 	}

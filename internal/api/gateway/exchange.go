@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -39,14 +38,9 @@ type exchangeKey struct{}
 type exchange struct {
 	http.ResponseWriter
 	gateway *Gateway
-	place   *memory.Account
 	control *http.ResponseController
 	caller  rpc.Caller
 	reply   memory.Claim // only for the handler's goroutine
-	// part is the most that goes into one Write. Over HTTP/1 each becomes a chunk, and etcd3gw parses a chunk as a whole message.
-	part int
-	// written counts the bytes that an HTTP/1 connection has taken.
-	written func() int64
 
 	// A streamed request is read by another goroutine, which may outlive the handler.
 	mu      sync.Mutex
@@ -60,18 +54,16 @@ type exchange struct {
 }
 
 func (g *Gateway) begin(w http.ResponseWriter, r *http.Request) (*exchange, error) {
-	place := g.places.of(r)
-	if !place.Try(callBytes) {
+	if !g.open.Try(callBytes) {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	x := &exchange{ResponseWriter: w, gateway: g, place: place, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
+	x := &exchange{ResponseWriter: w, gateway: g, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
 	// An HTTP/2 connection has an account. One of HTTP/1 has one request at a time.
 	if stream := rpc.StreamOf(r.Context()); stream != nil {
-		x.caller.Account, x.part = stream.Account(), piece
+		x.caller.Account = stream.Account()
 	} else {
-		x.caller.Account, x.part = g.opts.Memory.NewAccount(), math.MaxInt32
+		x.caller.Account = g.opts.Memory.NewAccount()
 	}
-	x.written = func() int64 { return rpc.Written(r.Context()) }
 	x.request, x.reply = x.caller.Account.Claim(), x.caller.Account.Claim()
 	return x, nil
 }
@@ -82,7 +74,7 @@ func (x *exchange) end() {
 	x.ended = true
 	x.request.Release()
 	x.reply.Release()
-	x.place.Add(-callBytes)
+	x.gateway.open.Add(-callBytes)
 }
 
 // body returns the request's body. One of known length is read at once. Any other
@@ -178,7 +170,7 @@ func (x *exchange) refused() error {
 
 // Write sends a reply, or one message of a stream.
 func (x *exchange) Write(p []byte) (written int, err error) {
-	for part := range slices.Chunk(p, x.part) {
+	for part := range slices.Chunk(p, piece) {
 		stop := x.dropIfStalled(x.replyInTheWay())
 		n, err := x.ResponseWriter.Write(part)
 		stop()
@@ -201,20 +193,19 @@ func (x *exchange) replyInTheWay() func() bool {
 	return func() bool { return pool.Short() || oversize && pool.OversizeWanted() }
 }
 
-// dropIfStalled hangs up on the client if it holds memory that others need, and takes less than a piece in a whole
+// dropIfStalled hangs up on the client if it holds memory that others need, a whole
 // stallTime before stop is called. inTheWay is called under mu. Package rpc does this for HTTP/2.
 func (x *exchange) dropIfStalled(inTheWay func() bool) (stop func()) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	var timer *time.Timer
-	stopped, written := false, x.written()
+	stopped := false
 	timer = time.AfterFunc(stallTime, func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		before := written
-		switch written = x.written(); {
+		switch {
 		case stopped || x.ended:
-		case written-before < piece && inTheWay():
+		case inTheWay():
 			_ = errors.Join(x.control.SetReadDeadline(time.Now()), x.control.SetWriteDeadline(time.Now()))
 		default:
 			timer.Reset(stallTime)

@@ -49,8 +49,6 @@ type Options struct {
 	// Call is [rpc.Server.Call].
 	Call   func(*rpc.Caller, string) (rpc.LocalCall, error)
 	Memory *memory.Pool
-	// Lasting is the memory for calls that may wait for any time.
-	Lasting *memory.Pool
 	// MaxRequest bounds one gRPC message from a client, in bytes.
 	MaxRequest int
 }
@@ -64,7 +62,9 @@ type Gateway struct {
 	routes *runtime.ServeMux
 	json   runtime.Marshaler
 	starts starts
-	places places
+	// open pays for every call's goroutines and buffers. As one account, it gets
+	// no more than one client's share, however many connections there are.
+	open *memory.Account
 }
 
 // New returns a gateway to all of etcd's services.
@@ -84,11 +84,11 @@ func New(opts Options) *Gateway {
 		v3lockpb.RegisterLockHandlerClient(ctx, routes, v3lockpb.NewLockClient(c)),
 		v3electionpb.RegisterElectionHandlerClient(ctx, routes, v3electionpb.NewElectionClient(c)),
 	)
-	return &Gateway{opts: opts, routes: routes, json: json, starts: newStarts(), places: newPlaces(opts.Memory, opts.Lasting)}
+	return &Gateway{opts: opts, routes: routes, json: json, starts: newStarts(), open: opts.Memory.NewAccount()}
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := g.opts.Admit(w.Header(), r); err != nil {
+	if err := g.opts.admit(w.Header(), r); err != nil {
 		g.refuse(w, r, err)
 		return
 	}
@@ -123,8 +123,8 @@ func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	runtime.HTTPError(r.Context(), g.routes, g.json, w, r, err)
 }
 
-// Admit returns why a request may not use the store over HTTP, if it may not. It sets the headers that let an allowed page read the reply.
-func (a Access) Admit(reply http.Header, r *http.Request) error {
+// admit also sets the headers that let an allowed page read the reply.
+func (a Access) admit(reply http.Header, r *http.Request) error {
 	listed := func(list []string, name string) bool {
 		return slices.ContainsFunc(list, func(entry string) bool {
 			entry = strings.TrimSuffix(strings.TrimSpace(entry), "/") // as it is copied from a browser's address bar
