@@ -103,7 +103,6 @@ func Serve(ctx context.Context, opts Options) error {
 	}
 	group.Go(func() error { s.tokens.Run(ctx); return nil })
 	group.Go(func() error { drains.run(ctx); return nil })
-	group.Go(func() error { s.replica.Census().NoteDepartures(ctx); return nil })
 	if !opts.KeepWatches {
 		group.Go(func() error { s.balanceWatches(ctx, opts.Metrics); return nil })
 	}

@@ -58,14 +58,12 @@ type Options struct {
 // A Census keeps the latest account of all replicas.
 type Census struct {
 	Options
-	taking     wait.Mutex
-	latest     atomic.Pointer[account]
-	departures departures
+	taking wait.Mutex
+	latest atomic.Pointer[account]
 }
 
 type account struct {
 	cards []Card // nil until one has succeeded
-	gone  []Card // of read replicas that have left some branch, and may be in another
 	tried time.Time
 }
 
@@ -81,38 +79,31 @@ func (c *Census) Branch() []Card { return append([]Card{c.Own()}, c.Below()...) 
 
 // All returns every replica's card, with this one's first. If the others cannot be asked, it gives the last that it had.
 func (c *Census) All(ctx context.Context) ([]Card, error) {
-	cards, _, err := c.withGone(ctx)
-	return cards, err
-}
-
-// withGone is All, and also returns the cards of the read replicas that have lately gone.
-func (c *Census) withGone(ctx context.Context) (cards, gone []Card, _ error) {
 	c.taking.Lock()
 	defer c.taking.Unlock()
 	last := c.latest.Load()
 	if time.Since(last.tried) > freshFor {
-		taken, err := c.take(ctx)
+		cards, err := c.take(ctx)
 		if err != nil {
-			taken = *last
+			cards = last.cards
 		}
-		taken.tried, last = time.Now(), &taken
+		last = &account{cards, time.Now()}
 		c.latest.Store(last)
 	}
 	if last.cards == nil {
-		return nil, nil, ErrUnknown
+		return nil, ErrUnknown
 	}
-	cards = distinct(slices.Concat(c.Branch(), last.cards))
-	return cards, distinct(slices.Concat(cards, c.departures.note(c.Below()), last.gone))[len(cards):], nil
+	return distinct(slices.Concat(c.Branch(), last.cards)), nil
 }
 
-func (c *Census) take(ctx context.Context) (account, error) {
+func (c *Census) take(ctx context.Context) ([]Card, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeLimit) // others share the result
 	defer cancel()
 	answers, err := c.Ask(ctx)
-	all := account{cards: []Card{}}
+	all := []Card{}
 	for _, answer := range answers {
-		cards, gone, malformed := decode(answer)
-		all.cards, all.gone, err = append(all.cards, cards...), append(all.gone, gone...), errors.Join(err, malformed)
+		cards, malformed := Decode(answer)
+		all, err = append(all, cards...), errors.Join(err, malformed)
 	}
 	return all, err
 }
@@ -129,14 +120,14 @@ func distinct(cards []Card) []Card {
 
 // Serve answers a downstream.
 func (c *Census) Serve(ctx context.Context, _ []byte) ([]byte, error) {
-	cards, gone, err := c.withGone(ctx)
+	cards, err := c.All(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return encode(cards, gone), nil
+	return Encode(cards), nil
 }
 
 // ServeBranch answers another member.
 func (c *Census) ServeBranch(context.Context, []byte) ([]byte, error) {
-	return encode(c.Branch(), c.departures.note(c.Below())), nil
+	return Encode(c.Branch()), nil
 }

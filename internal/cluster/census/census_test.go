@@ -41,10 +41,9 @@ func TestEndpointsAreTheNearestFitReadReplicas(t *testing.T) {
 		cards []Card
 		want  []uint64
 	}{
-		"its zone":           {[]Card{readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", false), readReplica(4, "b", true), voter}, []uint64{1, 2, 3}},
-		"only the fit":       {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(3, "a", true), readReplica(4, "a", true), voter}, []uint64{2, 3, 4}},
-		"not itself":         {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(4, "b", true), voter}, []uint64{1, 2}},
-		"another zone":       {[]Card{readReplica(1, "a", false), readReplica(4, "b", true), voter}, []uint64{1, 4}},
+		"its zone":           {[]Card{readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", false), readReplica(4, "b", true), voter}, []uint64{1, 2}},
+		"not itself":         {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(4, "b", true), voter}, []uint64{2}},
+		"another zone":       {[]Card{readReplica(1, "a", false), readReplica(4, "b", true), voter}, []uint64{4}},
 		"itself, not voters": {[]Card{readReplica(1, "a", false), voter}, []uint64{1}},
 	} {
 		if got := endpointIDs(t, among(c.cards...), "host"); !slices.Equal(got, c.want) {

@@ -15,9 +15,3 @@ const (
 	// takeLimit outlasts a member's wait for a silent one.
 	takeLimit = 2 * time.Second
 )
-
-// For departures.go.
-const (
-	// goneFor outlasts the reboot or the repair of a machine.
-	goneFor = time.Hour
-)
