@@ -4,13 +4,15 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 
 ## Bugs, as of 2027-01-09
 
-Of 91 known cases, 50 have fixes. Three model-run testers found 7 more, of which 3 are fixed. So 45 are open, beside the older [known issues](../docs/known-issues.md). The later sections describe the fourth release.
+Of 91 known cases, 39 have fixes. Three model-run testers found 7 more. So 59 are open, beside the older [known issues](../docs/known-issues.md). The later sections describe the fourth release.
 
 1. **Bring back da4d8dff,** which fixes six losses in `accept`. With it, `TestCrashPoints/accepting_twice` failed at `log.open.mkdir` and `rejoin.drop`. Its rule for a missing log is the suspect.
 2. **Bring back 0af5da42,** which fixes six bugs of forced promotions. `TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields` fails with it, and it changes the simulator's `force`, which needs a review.
+   Four more were taken back, each as the likely cause of a failing test:
+   173a4355 (archive: `TestSeeds` 3 and two scenarios), e2fc7f90 (`TestEndpointSyncAtAReadReplica…`), dfc70397 (`TestAuthAgainstEtcd`), and the gateway's and locks' fixes up to 98a14009 (`TestGatewayKeepsToTheMemoryBudget`).
 3. **No tester has tried any fix,** no cost was measured, and no full run of `.ci/run` has passed on the final commit. The cases were not rerun on it.
 4. **Most open bugs have no expected-failure test** and no entry here. The README lists only those that lose data or answer wrongly.
-5. **Changed tests to review:** `TestACutIsRefusedIfTheStoresDiffer`, the archive's tests, and `TestEachReleasesLogAppliesAsItDid`, which now extends the digests as the applier does.
+5. **Changed tests to review:** `TestACutIsRefusedIfTheStoresDiffer`, three watch tests that expected progress at the last event, and `TestEachReleasesLogAppliesAsItDid`, which now extends the digests as the applier does.
 6. The migration's `CallEtcdReach` and phase `Diverged`, and the archive's recall, have no test in a mixed cluster. No seeded run follows the runbooks. The older suspicions and limits are untouched.
 
 The core's tester checked 1.2 million calls at f7ed10af under 518 faults and 284 swaps, and found no loss or wrong answer. It did not check limits on time or memory, locks, quotas or TLS. The other two ran for only minutes.
