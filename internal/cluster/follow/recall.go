@@ -14,6 +14,12 @@ import (
 	"github.com/swapline/swapline/internal/epoch"
 )
 
+// Errors of Recall. After any other, nothing is known of the replicas' logs.
+var (
+	ErrAllTrimmed  = errors.New("no replica has them in its log")
+	ErrSomeTrimmed = errors.New("some replicas lack them in their logs, and the others are silent or busy")
+)
+
 // Recall opens a second feed, from the end of a history that this replica's own log no longer reaches. It passes
 // take each run of entries in order, until that returns false or the feed has no more.
 func (f *Follower) Recall(ctx context.Context, history epoch.History, take func([]*raftpb.Entry) bool) error {
@@ -22,16 +28,23 @@ func (f *Follower) Recall(ctx context.Context, history epoch.History, take func(
 		urls = append(urls, m.PeerURLs...)
 	}
 	var from *feed
+	var s *search
 	for _, desperate := range []bool{false, true} {
-		s := &search{network: f.Network, stagger: leastStagger, asked: []string{f.URL},
-			request: request{URL: f.URL, After: after, Unpacks: true, Desperate: desperate, Newest: compat.Newest}}
+		s = &search{network: f.Network, stagger: leastStagger, asked: []string{f.URL},
+			request: request{URL: f.URL, After: after, Unpacks: true, Desperate: desperate, Brief: desperate, Newest: compat.Newest}}
 		s.request.setHistory(history)
 		if from = s.run(ctx, urls); from != nil {
 			break
 		}
 	}
-	if from == nil {
-		return errors.New("no replica with room has them in its log")
+	switch {
+	case from != nil:
+	case s.lacking == 0:
+		return fmt.Errorf("no replica can send them now (%s)", s.failures())
+	case s.lacking < len(s.asked)-1: // the first is this replica
+		return ErrSomeTrimmed
+	default:
+		return ErrAllTrimmed
 	}
 	defer from.conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = from.conn.Close() })()

@@ -45,6 +45,8 @@ type search struct {
 	failed    []string
 	// tooOld is set if some replica's log did not reach back far enough.
 	tooOld bool
+	// lacking counts those replicas, and the ones with another history.
+	lacking int
 	// forked is set if a current voter has another history.
 	forked bool
 	// busy is set if some replica would have to finish sending a file first.
@@ -186,6 +188,9 @@ func (s *search) settles(o outcome) bool {
 		s.mostLeaderless = 2*s.leaderless > len(a.Beside)
 	}
 	s.tooOld, s.busy = s.tooOld || a.TooOld, s.busy || a.Busy
+	if a.TooOld || a.Forked {
+		s.lacking++
+	}
 	s.appointment = max(s.appointment, min(a.Appointment, lastAppointment))
 	if o.level == len(s.levels)-1 {
 		s.levels = append(s.levels, level{})

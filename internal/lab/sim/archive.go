@@ -48,7 +48,8 @@ func (o operator) checkArchive() {
 	status, err := archive.Inspect(o.ctx, dir, new(archive.Progress))
 	o.must(err)
 
-	got, err := o.restoreArchive(dir, archive.Target{})
+	newest := status.Spans[len(status.Spans)-1]
+	got, err := o.restoreArchive(dir, o.pointIn(newest, newest.To.Revision))
 	if o.must(err); got.Header.Revision < last.revision {
 		o.must(fmt.Errorf("the archive ends at revision %d, though its lag has covered %d", got.Header.Revision, last.revision))
 	}
@@ -62,13 +63,23 @@ func (o operator) checkArchive() {
 
 	span := pick(o.random, status.Spans)
 	revision := span.To.Revision - o.random.Int64N((span.To.Revision-span.From.Revision)*9/10+1)
-	target, err := archive.ParseTarget(fmt.Sprint(revision))
-	o.must(err)
+	target := o.pointIn(span, revision)
 	if got, err = o.restoreArchive(dir, target); err == nil && got.Header.Revision > revision {
 		o.must(fmt.Errorf("a restore to revision %d gave %d", revision, got.Header.Revision))
 	} else if text := fmt.Sprint(err); !strings.Contains(text, "each have a revision") && !strings.Contains(text, "during a large write") {
 		o.must(err)
 	}
+}
+
+// pointIn names a revision of a span. Its first has only a time.
+func (o operator) pointIn(span archive.Span, revision int64) archive.Target {
+	until := fmt.Sprint(revision)
+	if revision == span.From.Revision {
+		until = span.From.Time.Format(time.RFC3339Nano)
+	}
+	target, err := archive.ParseTarget(until)
+	o.must(err)
+	return target
 }
 
 func everything(revision int64) *pb.RangeRequest {

@@ -274,7 +274,7 @@ func TestABaseWithAJobInItRestoresNoLaterRevisionThanWasAskedFor(t *testing.T) {
 	must(t, (&baseKeeper{Archiver: a}).writeBase(t.Context(), 0))
 	files, err := list(dir)
 	must(t, err)
-	if got, err := restore(t, dir, fmt.Sprint(files[0].end.Revision)); err == nil || !strings.Contains(err.Error(), "during a large write") {
+	if got, err := restore(t, dir, fmt.Sprint(files[0].end.Revision)); err == nil || !strings.Contains(err.Error(), "a base that was taken afterwards") {
 		t.Errorf("got %.20q and %v", got, err)
 	}
 	if got, err := restore(t, dir, files[0].end.Time.Format(time.RFC3339Nano)); got != fmt.Sprint(files[0].end.Revision+1, ":") {

@@ -13,10 +13,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/metric"
@@ -48,6 +50,7 @@ type Options struct {
 	// Committed returns a log index that covers every acknowledged write.
 	Committed func() (uint64, error)
 	// Recall passes take some of the entries that follow a history, from another replica's log, until it returns false.
+	// It fails as [follow.Follower.Recall] does.
 	Recall  func(ctx context.Context, after epoch.History, take func([]*raftpb.Entry) bool) error
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -77,25 +80,55 @@ type Archiver struct {
 	gaps      prometheus.Counter
 }
 
-// Open creates the directory if it is missing, and locks it. The caller must Close the result.
-func Open(o Options) (_ *Archiver, err error) {
+// Open fails only for a directory that can never do. Run keeps trying one whose disk fails. The caller must Close the result.
+func Open(o Options) (*Archiver, error) {
 	a := &Archiver{Options: o, restarted: wait.NewSignal()}
 	a.doubted.Store(o.Store.Dir.Doubted().Exists())
-	if err := vfs.Mkdir(stepMkdir, o.Dir); err != nil {
-		return nil, err
-	}
-	if a.lock, err = vfs.Lock(o.Dir); errors.Is(err, vfs.ErrLocked) {
+	if err := a.openDir(); errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("another replica is using %s: give each its own directory", o.Dir)
-	} else if err != nil {
+	} else if errors.Is(err, syscall.ENOTDIR) {
 		return nil, err
-	}
-	if a.owner, err = ownerOf(o.Dir); err != nil {
-		return nil, errors.Join(err, a.Close())
 	}
 	declare := metric.In(o.Metrics)
 	declare.GaugeFunc("swapline_archive_lag_seconds", "Writes acknowledged longer ago than this can be restored from the archive. Infinite until that is first known.", a.Lag)
 	a.gaps = declare.Counter("swapline_archive_gaps_total", "Times that the archive could not go on from its last entry in this cluster.")
 	return a, nil
+}
+
+// openDir creates the directory if it is missing, and locks it, unless that has been done.
+func (a *Archiver) openDir() error {
+	if a.lock != nil {
+		return nil
+	}
+	if err := vfs.Mkdir(stepMkdir, a.Dir); err != nil {
+		return err
+	}
+	lock, err := vfs.Lock(a.Dir)
+	if err != nil {
+		return err
+	}
+	if a.owner, err = ownerOf(a.Dir); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	a.lock = lock
+	return nil
+}
+
+// keepTrying logs the failures of some work, and reports whether it succeeded before ctx ended.
+func (a *Archiver) keepTrying(ctx context.Context, work func() error) bool {
+	complaints := rate.Sometimes{Interval: complaintInterval}
+	for {
+		err := work()
+		if err == nil || ctx.Err() != nil {
+			return err == nil
+		}
+		complaints.Do(func() {
+			a.Logger.Error("cannot write to the archive, and will keep trying", "dir", a.Dir, "error", err)
+		})
+		if !wait.Sleep(ctx, retryPause) {
+			return false
+		}
+	}
 }
 
 // ownerOf returns the directory's ID, which it draws on first use.
@@ -133,6 +166,9 @@ func (a *Archiver) Hold() uint64 { return a.saved.Load() }
 
 // Run archives until ctx ends.
 func (a *Archiver) Run(ctx context.Context) {
+	if !a.keepTrying(ctx, a.openDir) {
+		return
+	}
 	var bases sync.WaitGroup
 	bases.Go(func() { (&baseKeeper{Archiver: a}).run(ctx) })
 	(&recorder{Archiver: a}).run(ctx)
@@ -140,7 +176,12 @@ func (a *Archiver) Run(ctx context.Context) {
 }
 
 // Close unlocks the directory.
-func (a *Archiver) Close() error { return a.lock.Close() }
+func (a *Archiver) Close() error {
+	if a.lock == nil {
+		return nil
+	}
+	return a.lock.Close()
+}
 
 // now is as precise as a name.
 func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }

@@ -161,6 +161,9 @@ func (c chain) last() file { return c[len(c)-1] }
 func (c chain) end() Point {
 	end := c.last().end
 	end.Revision = max(end.Revision, c[0].end.Revision)
+	if end.Time.Before(c[0].end.Time) {
+		end.Time = c[0].end.Time
+	}
 	return end
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -84,6 +85,20 @@ func (c *changes) historyAt(index uint64) epoch.History {
 		h = extend(h, s.entries[:min(uint64(len(s.entries)), index-h.Last)])
 	}
 	return h
+}
+
+// An outline is what a plan keeps of a file of changes.
+type outline struct {
+	// start and end are the histories before and after its entries.
+	start, end epoch.History
+	// outrunsName is set if a restore to the time in its name would leave some of them out.
+	outrunsName bool
+}
+
+func (c *changes) outline(f file) outline {
+	return outline{c.start, c.historyAt(f.end.Index), slices.ContainsFunc(c.stretches, func(s stretch) bool {
+		return len(s.entries) > 0 && (!s.noted || s.point.Time.After(f.end.Time))
+	})}
 }
 
 // extend returns a history after the committed entries that follow it.

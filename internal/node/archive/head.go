@@ -28,10 +28,12 @@ type head struct {
 type storedHead struct {
 	File     string    `json:"file"`
 	Complete time.Time `json:"complete"`
+	// Original tells that file from a copy of it. The fourth release wrote none.
+	Original vfs.Identity `json:"original,omitzero"`
 }
 
 func (h head) write(dir string) error {
-	text, err := json.Marshal(storedHead{h.newest.name(), h.complete})
+	text, err := json.Marshal(storedHead{h.newest.name(), h.complete, identityOf(dir, h.newest.name())})
 	if err != nil {
 		return err
 	}
@@ -55,6 +57,23 @@ func decodeHead(text []byte) (head, error) {
 		return head{newest, stored.Complete}, nil
 	}
 	return head{}, fmt.Errorf("the file %s, which says where it ends, is damaged", headName)
+}
+
+// identityOf returns zero for a file that cannot be opened.
+func identityOf(dir, name string) (id vfs.Identity) {
+	if f, err := vfs.OpenReadOnly(filepath.Join(dir, filepath.Base(name))); err == nil {
+		defer f.Close()
+		id, _ = f.Identity()
+	}
+	return id
+}
+
+// isCopy reports whether the head was written in another directory, where the archive may have gone on.
+func isCopy(dir string) bool {
+	var stored storedHead
+	text, err := vfs.ReadFile(filepath.Join(dir, headName))
+	return err != nil || json.Unmarshal(text, &stored) != nil ||
+		stored.Original != (vfs.Identity{}) && !stored.Original.SameFile(identityOf(dir, stored.File))
 }
 
 func (h head) current() bool { return time.Since(h.complete).Abs() <= currentFor }

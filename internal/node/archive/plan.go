@@ -84,9 +84,14 @@ func (c catalog) newest() (t Target) {
 
 // cover returns the chain with the newest base that reaches the target. If
 // none does, it returns the one that comes nearest from before, if there is any.
+// A base at the target's own revision may have been taken long after that was made, so it comes last.
 func (c catalog) cover(t Target) (nearest chain, reaches bool) {
+	var late chain
 	for _, base := range slices.Backward(c) {
 		if base.kind != kindBase || t.compare(base.end) > 0 {
+			continue
+		} else if t.revision != 0 && t.revision == base.end.Revision {
+			late = chain{base}
 			continue
 		}
 		links := c.chainFrom(base, t.reachedBy)
@@ -97,8 +102,14 @@ func (c catalog) cover(t Target) (nearest chain, reaches bool) {
 			nearest = links
 		}
 	}
+	if late != nil {
+		return late, true
+	}
 	return nearest, false
 }
+
+// passedBy reports whether a chain's base may have changes that followed the target's revision. No write makes revision 1.
+func (t Target) passedBy(c chain) bool { return t.revision > 1 && t.revision == c[0].end.Revision }
 
 // A reading is an archive's files, and what has been learnt by reading them.
 type reading struct {
@@ -106,16 +117,16 @@ type reading struct {
 	files catalog
 	// faults has an entry for each file that has been read, which is nil if the file is intact.
 	faults map[file]error
-	// ends has the histories before and after each intact file of changes.
-	ends map[file][2]epoch.History
-	head head
+	// outlines has one for each intact file of changes.
+	outlines map[file]outline
+	head     head
 	// headless says why there is no head, if there is none.
 	headless error
 	progress *Progress
 }
 
 func read(dir string, progress *Progress) (r *reading, err error) {
-	r = &reading{dir: dir, faults: map[file]error{}, ends: map[file][2]epoch.History{}, progress: progress}
+	r = &reading{dir: dir, faults: map[file]error{}, outlines: map[file]outline{}, progress: progress}
 	r.head, r.headless = readHead(dir) // first, as an archiver may be at work
 	if r.files, err = list(dir); err == nil && len(r.files) == 0 {
 		err = errors.New("it is a directory, and has no file of an archive")
@@ -129,14 +140,14 @@ func (r *reading) intact() catalog {
 
 // check reads those of the files that it has not read before, and reports whether all are intact.
 func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error) {
-	faults, ends := make([]error, len(files)), make([][2]epoch.History, len(files))
+	faults, outlines := make([]error, len(files)), make([]outline, len(files))
 	r.progress.begin("checking", len(files))
 	var reads errgroup.Group
 	reads.SetLimit(checkers)
 	for i, f := range files {
 		if fault, known := r.faults[f]; known || ctx.Err() != nil {
 			faults[i] = fault
-			ends[i] = r.ends[f]
+			outlines[i] = r.outlines[f]
 			r.progress.done.Add(1)
 			continue
 		}
@@ -147,7 +158,7 @@ func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error
 			} else if content, err := readChanges(r.dir, f); err != nil {
 				faults[i] = err
 			} else {
-				ends[i] = [2]epoch.History{content.start, content.historyAt(f.end.Index)}
+				outlines[i] = content.outline(f)
 			}
 			return nil
 		})
@@ -155,8 +166,8 @@ func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error
 	_ = reads.Wait()
 	var before file
 	for i, f := range files {
-		if r.ends[f] = ends[i]; faults[i] == nil && f.kind == kindChanges {
-			if f.sameEra(before) && epoch.Compare(r.ends[before][1], ends[i][0]) == epoch.Forked {
+		if r.outlines[f] = outlines[i]; faults[i] == nil && f.kind == kindChanges {
+			if f.sameEra(before) && epoch.Compare(r.outlines[before].end, outlines[i].start) == epoch.Forked {
 				faults[i] = errForeign
 			} else {
 				before = f
@@ -190,6 +201,8 @@ func (r *reading) newest() Target {
 func (r *reading) requireClear(t Target, links chain) error {
 	if t == (Target{}) && !r.head.current() {
 		return r.offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
+	} else if t == (Target{}) && isCopy(r.dir) {
+		return r.offer("it is a copy, so it may lack later files", links)
 	}
 	// Two replicas that archive one cluster have the same revisions.
 	others := r.files.without(func(f file) bool {
@@ -198,16 +211,25 @@ func (r *reading) requireClear(t Target, links chain) error {
 	if other, reaches := others.cover(t); reaches && t.revision != 0 {
 		return fmt.Errorf("eras %d and %d each have a %v: give a time, or a directory with only one era's files, such as *-e%[2]d.*", other[0].era, links[0].era, t)
 	}
+	if t.passedBy(links) {
+		return fmt.Errorf("it has %v only in a base that was taken afterwards, which may have later changes to users, roles, quotas and leases: pass --until %v for that base",
+			t, Target{time: links[0].end.Time})
+	}
 	return nil
 }
 
-// offer names a chain's end by its time, unless a wrong clock makes that mean another point. Its revision may be far older than its last entry.
+// offer names a chain's end by its time and by its revision, each unless it would mean another point or be refused.
+// The revision may be far older than the last entry.
 func (r *reading) offer(problem string, nearest chain) error {
-	end, byTime := nearest.end(), ""
-	if links, reaches := r.intact().cover(Target{time: end.Time}); reaches && links.last() == nearest.last() {
-		byTime = fmt.Sprintf("pass --until %v for all of it. To leave out the changes to users, roles, quotas and leases since that revision, ", Target{time: end.Time})
+	end := nearest.end()
+	byTime, byRevision := Target{time: end.Time}, Target{revision: end.Revision}
+	advice := fmt.Sprint("pass --until ", end.Revision)
+	if links, reaches := r.intact().cover(byRevision); reaches && byRevision.passedBy(links) {
+		advice = fmt.Sprint("pass --until ", byTime)
+	} else if links, reaches := r.intact().cover(byTime); reaches && links.last() == nearest.last() && !r.outlines[links.last()].outrunsName {
+		advice = fmt.Sprintf("pass --until %v for all of it. To leave out the changes to users, roles, quotas and leases since that revision, %s", byTime, advice)
 	}
-	return fmt.Errorf("%s. The last point that can be restored is %v: %spass --until %d", problem, end, byTime, end.Revision)
+	return fmt.Errorf("%s. The last point that can be restored is %v: %s", problem, end, advice)
 }
 
 // plan returns intact files that reach the target. Its error names the last point that can be restored.

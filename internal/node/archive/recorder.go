@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/swapline/swapline/internal/cluster/follow"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -39,7 +40,9 @@ type recorder struct {
 	start, history epoch.History
 	// closed is when the last file was. It is zero when the next must be written even if it is empty.
 	closed time.Time
-	head   head
+	// confirmed is the last time by which the cluster has shown that every acknowledged write is recorded, and noted is the last point's.
+	confirmed, noted time.Time
+	head             head
 	// announced is the file that the head on disk names.
 	announced file
 }
@@ -50,19 +53,10 @@ func (r *recorder) run(ctx context.Context) {
 			return
 		}
 	}
-	complaints := rate.Sometimes{Interval: complaintInterval}
-	for {
-		err := r.record(ctx)
-		if r.dropDraft(); ctx.Err() != nil {
-			return
-		}
-		complaints.Do(func() {
-			r.Logger.Error("cannot write to the archive, and will keep trying", "dir", r.Dir, "error", err)
-		})
-		if !wait.Sleep(ctx, retryPause) {
-			return
-		}
-	}
+	r.keepTrying(ctx, func() error {
+		defer r.dropDraft()
+		return r.record(ctx)
+	})
 }
 
 // record goes on from the files that are in the directory, until it fails or ctx ends.
@@ -165,7 +159,11 @@ func (r *recorder) recordFile(ctx context.Context) error {
 	if err := r.catchUp(ctx); err != nil {
 		return err
 	}
-	if r.open.end.Index > r.open.after || r.closed.IsZero() || unconfirmed == nil && time.Since(r.closed) >= idleInterval {
+	if unconfirmed == nil {
+		r.confirmed = asked
+	}
+	outdated := time.Since(r.closed) >= idleInterval || r.noted.After(r.open.end.Time)
+	if r.open.end.Index > r.open.after || r.closed.IsZero() || unconfirmed == nil && outdated {
 		if err := r.closeFile(); err != nil {
 			return err
 		}
@@ -194,43 +192,52 @@ func (r *recorder) catchUp(ctx context.Context) error {
 	if err = cmp.Or(err, r.requireOneHistory()); err != nil || goal.Index <= r.open.end.Index {
 		return err
 	}
-	for fruitless := 0; r.open.end.Index < goal.Index; {
-		before := r.open.end.Index
-		entries, err := r.Store.Log.Entries(before+1, goal.Index+1, pieceBytes)
-		if errors.Is(err, raft.ErrCompacted) {
+	for r.open.end.Index < goal.Index {
+		entries, err := r.Store.Log.Entries(r.open.end.Index+1, goal.Index+1, pieceBytes)
+		if errors.Is(err, raft.ErrCompacted) || err == nil && len(entries) == 0 {
 			err = r.recall(ctx, goal.Index)
 		} else if err == nil {
 			err = r.add(entries)
 		}
-		switch err = cmp.Or(err, r.requireOneHistory()); {
-		case err != nil:
+		if err = cmp.Or(err, r.requireOneHistory()); err != nil {
 			return err
-		case r.open.end.Index > before:
-			fruitless = 0
-		case fruitless+1 == recallTries && r.open.end.Index > r.open.after:
-			return cmp.Or(r.closeFile(), errNoEntries)
-		case fruitless+1 == recallTries:
-			return errNoEntries
-		case !wait.Sleep(ctx, recallPause):
-			return ctx.Err()
-		default:
-			fruitless++
 		}
 	}
 	r.open.end.Revision, r.history, r.pending = goal.Revision, history, appendPoint(r.pending, goal)
+	r.noted = goal.Time
 	return r.flush()
 }
 
-// recall takes from other replicas what a crash or a swap has kept out of this one's log. Only a failure to write is an error.
+// recall takes from other replicas some of what a crash or a swap has kept out of this one's log. Silence alone never makes it give up.
 func (r *recorder) recall(ctx context.Context, through uint64) (err error) {
-	missed := r.Recall(ctx, r.history, func(entries []*raftpb.Entry) bool {
-		err = r.add(entries[:min(uint64(len(entries)), through-r.open.end.Index)])
-		return err == nil && r.open.end.Index < min(through, r.Store.FirstIndex()-1)
-	})
-	if missed != nil {
-		r.Logger.Debug("cannot get older entries for the archive", "error", missed)
+	var trimmedSince time.Time
+	complaints := rate.Sometimes{Interval: complaintInterval}
+	for before, trimmed := r.open.end.Index, 0; ; {
+		missed := r.Recall(ctx, r.history, func(entries []*raftpb.Entry) bool {
+			err = r.add(entries[:min(uint64(len(entries)), through-r.open.end.Index)])
+			return err == nil && r.open.end.Index < min(through, r.Store.FirstIndex()-1)
+		})
+		if err = cmp.Or(err, r.requireOneHistory()); err != nil || r.open.end.Index > before {
+			return err
+		}
+		if r.open.end.Index > r.open.after {
+			if err := r.closeFile(); err != nil {
+				return err
+			}
+		}
+		everywhere := errors.Is(missed, follow.ErrAllTrimmed)
+		if trimmed++; !everywhere && !errors.Is(missed, follow.ErrSomeTrimmed) {
+			trimmed = 0
+		} else if trimmed == 1 {
+			trimmedSince = time.Now()
+		}
+		if trimmed >= recallTries && (everywhere || time.Since(trimmedSince) >= recallPatience) {
+			return errNoEntries
+		} else if !wait.Sleep(ctx, recallPause) {
+			return ctx.Err()
+		}
+		complaints.Do(func() { r.Logger.Warn("cannot get older entries for the archive, and will try again", "error", missed) })
 	}
-	return err
 }
 
 func (r *recorder) add(entries []*raftpb.Entry) error {
@@ -273,10 +280,19 @@ func (r *recorder) write(p []byte) error {
 	return err
 }
 
+// reach returns the time up to which the entries so far can stand for the store. A point that
+// comes long after the last confirmation cannot, since the replica may have hung or been cut off.
+func (r *recorder) reach() time.Time {
+	if since := r.noted.Sub(r.confirmed); since > 0 && since <= confirmedFor {
+		return r.noted
+	}
+	return r.confirmed
+}
+
 func (r *recorder) closeFile() error {
 	// Names sort in the order of writing, even if the clock goes back.
-	if r.open.end.Time = r.open.end.Time.Add(time.Millisecond); now().After(r.open.end.Time) {
-		r.open.end.Time = now()
+	if r.open.end.Time = r.open.end.Time.Add(time.Millisecond); r.reach().After(r.open.end.Time) {
+		r.open.end.Time = r.reach()
 	}
 	r.pending = appendName(r.pending, r.open)
 	if err := r.flush(); err != nil {

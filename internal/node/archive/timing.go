@@ -25,9 +25,13 @@ const (
 	closeInterval = 2 * time.Second
 	fullBytes     = 32 << 20
 	idleInterval  = 30 * time.Second
-	// recallTries fruitless searches of the other replicas' logs, recallPause apart, make a gap.
-	recallTries = 4
-	recallPause = 250 * time.Millisecond
+	// confirmedFor allows for the time between two confirmations that the replica is current.
+	confirmedFor = closeInterval + time.Second
+	// recallTries searches, recallPause apart, that find every other log trimmed make a gap.
+	// So do those that find some trimmed, and the rest silent or busy, for recallPatience.
+	recallPatience = 30 * time.Second
+	recallTries    = 4
+	recallPause    = 250 * time.Millisecond
 	// retryPause follows a failure to record.
 	retryPause = time.Second
 	// complaintInterval keeps one that lasts from filling the log.

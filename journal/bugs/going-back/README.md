@@ -12,3 +12,6 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [status-during-a-job](status-during-a-job.md) | Status described the state before a job | fixed |
 | [export-of-a-raised-revision](export-of-a-raised-revision.md) | An export defeated etcd's bump | fixed |
 | [frozen-store-changed-users](frozen-store-changed-users.md) | A deleted user logged in to etcd | fixed |
+| [base-after-the-revision](base-after-the-revision.md) | A restore began from a base taken after its revision | fixed |
+| [time-in-a-gap](time-in-a-gap.md) | A file was dated by when it was closed | fixed |
+| [recent-copy-of-an-archive](recent-copy-of-an-archive.md) | A copy under a minute old restored with no point | fixed |

@@ -16,3 +16,4 @@
 | [relayed-scan-ends-when-a-peer-halts](relayed-scan-ends-when-a-peer-halts.md) | A relayed scan ended when a peer halted | fixed |
 | [silent-peer-delays-a-list](silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list | open in part |
 | [slow-candidate-holds-up-the-election](slow-candidate-holds-up-the-election.md) | A candidate with a slow disk held up the election | fixed |
+| [silence-made-a-gap](silence-made-a-gap.md) | An archive took silence for trimmed logs | fixed |

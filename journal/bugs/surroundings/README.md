@@ -21,3 +21,4 @@
 | [sigterm-cuts-streamed-scans](sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms | fixed |
 | [stuck-transfer-raises-no-alert](stuck-transfer-raises-no-alert.md) | A replica with no room for its snapshot raised no alert | fixed |
 | [txn-of-many-puts-gets-a-wrong-reply](txn-of-many-puts-gets-a-wrong-reply.md) | A transaction of 256 or more puts got a wrong reply, or crashed its replica | fixed |
+| [archive-disk-at-a-start](archive-disk-at-a-start.md) | A failed archive disk kept its replica down | fixed |

@@ -1,0 +1,40 @@
+package archive
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestARevisionIsNotRestoredFromABaseTakenAfterIt(t *testing.T) {
+	at := func(k kind, second int64, after, through uint64, revision int64) file {
+		return file{kind: k, cluster: 1, after: after, end: Point{time.Unix(second, 0), through, revision}}
+	}
+	files := catalog{at(kindBase, 1, 0, 10, 4), at(kindChanges, 2, 10, 11, 5), at(kindChanges, 3, 11, 20, 5), at(kindBase, 4, 0, 20, 5)}
+	five := Target{revision: 5}
+	if links, reaches := files.cover(five); !reaches || !slices.Equal(links, chain(files[:2])) {
+		t.Errorf("it is restored from %v", links)
+	}
+	pruned := &reading{files: files[3:]}
+	links, _ := pruned.files.cover(five)
+	for _, err := range []error{pruned.requireClear(five, links), pruned.offer("it is old", links)} {
+		if err == nil || !strings.Contains(err.Error(), "--until 1970-01-01T00:00:04Z") || strings.Contains(err.Error(), "--until 5") {
+			t.Errorf("with only the later base, got %v", err)
+		}
+	}
+}
+
+func TestAFreshCopyNeedsAPoint(t *testing.T) {
+	dir, _ := fixture(t)
+	copied := t.TempDir()
+	if got, err := restore(t, dir, ""); got != "18: a=4" {
+		t.Errorf("the original gave %q and %v", got, err)
+	}
+	time.Sleep(20 * time.Millisecond) // birth times go by the kernel's ticks
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	if got, err := restore(t, copied, ""); err == nil || !strings.HasSuffix(err.Error(), "pass --until 18") {
+		t.Errorf("its copy gave %q and %v", got, err)
+	}
+}
