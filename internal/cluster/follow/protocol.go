@@ -48,7 +48,7 @@ type request struct {
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
 	Desperate bool
-	// Brief asks for one place beyond the upstream's room, which the replica's own feed may have filled. Earlier versions ignore it.
+	// Brief asks for a second feed, of old entries, which needs no place in the tree. Earlier versions ignore it.
 	Brief bool `json:",omitempty"`
 	// Unpacks says that the replica can take compressed entries, as earlier versions cannot.
 	Unpacks bool

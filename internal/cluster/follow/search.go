@@ -102,7 +102,7 @@ func (s *search) run(ctx context.Context, top []string) *feed {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.levels = []level{{urls: top}}
+	s.levels = []level{{urls: slices.Clone(top)}}
 	outcomes := make(chan outcome)
 	for pending := 0; ctx.Err() == nil; {
 		var overdue <-chan time.Time

@@ -249,10 +249,8 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 		reply.Busy = slices.ContainsFunc(s.below, func(d *downstream) bool { return d.fetching && !d.idle() && d.id != id && d.zone == req.Within })
 		return nil, reply
 	}
-	if req.Brief {
-		room++
-	}
-	if s.placesTaken() >= room || slices.Contains(reply.Beat.Path, id) || s.declines(req, reply) {
+	hasPlace := req.Brief || s.placesTaken() < room && !slices.Contains(reply.Beat.Path, id)
+	if !hasPlace || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
 			reply.Appointment = s.appointments.next(time.Now())
 		}
