@@ -3,30 +3,59 @@
 package migrationtest
 
 import (
-	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
+// Promises: move-1.
 func TestTheFileOfAKilledEtcdIsNotConfirmedAsItsLastState(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--backend-batch-interval=1h"}})
-	old, n := m.client(m.etcd), m.etcd.Node(0)
-	m.ok(old.Put(m.ctx, "in the file", ""))
-	m.check(n.Terminate(m.ctx))
-	m.check(n.Start())
-	m.ok(m.client(m.etcd).Put(m.ctx, "only in the log", ""))
-	n.Kill()
-	output, err := exec.CommandContext(m.ctx, clustertest.Binary(t), "snapshot", "restore", filepath.Join(n.DataDir, "member/snap/db"),
-		"--data-dir="+filepath.Join(t.TempDir(), "new"), "--skip-hash-check", "--keep-revision", "--last-state-of="+n.DataDir).CombinedOutput()
-	var fault error
-	if t.Logf("%v: %s", err, output); strings.Contains(string(output), "It has the last state") {
-		fault = errors.New("a file that lacks an acknowledged write was confirmed")
+	for _, release := range []string{"etcd-3.5", "etcd-3.6", "etcd"} {
+		t.Run(release, func(t *testing.T) {
+			m := newMove(t, cluster.Options{Size: 1, Command: []string{release}, Flags: []string{"--backend-batch-interval=1h"}})
+			n := m.etcd.Node(0)
+			restore := func(succeeds bool, want string) {
+				t.Helper()
+				output, err := exec.CommandContext(m.ctx, clustertest.Binary(t), "snapshot", "restore", filepath.Join(n.DataDir, "member/snap/db"),
+					"--data-dir="+filepath.Join(t.TempDir(), "new"), "--skip-hash-check", "--keep-revision", "--last-state-of="+n.DataDir).CombinedOutput()
+				if (err == nil) != succeeds || !strings.Contains(string(output), want) {
+					t.Fatalf("%v: want %q in: %s", err, want, output)
+				}
+			}
+			m.ok(m.client(m.etcd).Put(m.ctx, "in the file", ""))
+			m.check(n.Terminate(m.ctx))
+			m.check(n.Start())
+			m.ok(m.client(m.etcd).Put(m.ctx, "only in the log", ""))
+			n.Kill()
+			restore(false, "only in its log (1)")
+
+			m.check(n.Start())
+			m.check(n.WaitHealthy(m.ctx))
+			m.ok(pb.NewMaintenanceClient(n.Conn()).Alarm(m.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}))
+			m.check(n.Terminate(m.ctx))
+			restore(true, "Restored revision 3")
+
+			if m.check(n.Start()); !m.etcdIsFenced() { // which leaves a refused write in the log
+				t.Fatal("etcd is not frozen")
+			}
+			n.Kill()
+			log, elsewhere := filepath.Join(n.DataDir, "member/wal"), filepath.Join(n.DataDir, "elsewhere")
+			m.check(os.Rename(log, elsewhere))
+			restore(false, "--wal-dir")
+			m.check(os.Symlink(elsewhere, log))
+			restore(true, "Restored revision 3")
+
+			files, err := filepath.Glob(filepath.Join(log, "*.wal"))
+			m.check(err)
+			m.check(os.Truncate(files[0], 250))
+			restore(false, "confirms nothing")
+		})
 	}
-	knownbug.Fails(t, fault)
 }

@@ -20,4 +20,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [denied-writes-drain-a-rate-limit-before-the-cut](denied-writes-drain-a-rate-limit-before-the-cut.md) | Denied writes used up a rate limit before the cut | fixed |
 | [copy-never-closes-a-gap-of-large-values](copy-never-closes-a-gap-of-large-values.md) | A copy over 30 s of its link behind never caught up | fixed |
 | [recopy-makes-reads-fail-as-damaged](recopy-makes-reads-fail-as-damaged.md) | Reads reported damage while a new snapshot was copied | fixed |
-| [last-state-of-a-killed-etcd](last-state-of-a-killed-etcd.md) | `--last-state-of` confirms the file of a killed etcd | open |
+| [last-state-of-a-killed-etcd](last-state-of-a-killed-etcd.md) | `--last-state-of` confirmed the file of a killed etcd | fixed |
