@@ -17,3 +17,4 @@
 | [silent-peer-delays-a-list](silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list | open in part |
 | [slow-candidate-holds-up-the-election](slow-candidate-holds-up-the-election.md) | A candidate with a slow disk held up the election | fixed |
 | [silence-made-a-gap](silence-made-a-gap.md) | An archive took silence for trimmed logs | fixed |
+| [archive-never-asked-the-leader](archive-never-asked-the-leader.md) | An archive never asked the leader for missed entries | fixed |
