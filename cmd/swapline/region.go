@@ -72,7 +72,7 @@ func describeRoles(report region.Report) string {
 
 func printRegions(report region.Report) error {
 	if takeover, _ := report.LastTakeover(); takeover.Kept != 0 {
-		fmt.Printf("At %s, %s was promoted by force. It kept every write up to revision %d, and no later one.\n",
+		fmt.Printf("At %s, %s was promoted by force. It kept every write up to revision %d, and any later one may be lost.\n",
 			time.UnixMicro(takeover.At).UTC().Format(time.RFC3339), takeover.Region, takeover.Kept)
 	}
 	switch {
@@ -154,14 +154,17 @@ type regionPromoteCommand struct {
 	regionClient
 	Region string        `arg:"" help:"The standby."`
 	Force  bool          `help:"Go on without a primary that is lost, and without the writes that only it has. Give only the standby's --endpoints."`
+	GiveUp []string      `placeholder:"NAME" help:"With --force, go on without these replicas of the standby, and lose the writes that only they have."`
 	DryRun bool          `help:"Make every check, say what would be lost, and change nothing."`
 	Wait   time.Duration `default:"30m" help:"How long to show progress. The promotion goes on without this command."`
 }
 
 func (c *regionPromoteCommand) Run(ctx context.Context) error {
-	order := region.Order{Verb: region.Promote, Region: c.Region, DryRun: c.DryRun}
+	order := region.Order{Verb: region.Promote, Region: c.Region, GiveUp: c.GiveUp, DryRun: c.DryRun}
 	if c.Force {
 		order.Verb = region.Force
+	} else if len(c.GiveUp) > 0 {
+		return errors.New("--give-up needs --force: for a planned switch, register the standby without those replicas")
 	}
 	began := time.Now()
 	report, err := c.order(ctx, order)

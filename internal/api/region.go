@@ -31,6 +31,9 @@ func (s adminService) region(ctx context.Context, order admin.RegionOrder) (repo
 func (s adminService) mayOrder(ctx context.Context, order admin.RegionOrder) error {
 	presented := s.credential(ctx)
 	if s.replica.Self().Blank() { // a blank file has no users, and would let anybody
+		if why := s.replica.Regions().AwaitsFounders(); why != "" {
+			return status.Error(codes.Unavailable, "swapline: "+why)
+		}
 		return read.ErrBehind
 	}
 	if order.Verb.NeedsLeader() {

@@ -96,6 +96,9 @@ func (r *Replica) runRaft(ctx context.Context) error {
 
 // runFollower feeds a read replica, which meanwhile watches for an empty store in its voters' places.
 func (r *Replica) runFollower(ctx context.Context) error {
+	if err := r.regions.Vet(ctx); err != nil {
+		return err
+	}
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)

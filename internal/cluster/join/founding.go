@@ -72,10 +72,19 @@ func storeOf(founders []NodeStatus) (id state.StoreID) {
 	return id
 }
 
+// keptBy returns the revision up to which the best of a promoted region's founders has every acknowledged write.
+// Its file may go on with entries that were never committed.
+func keptBy(best NodeStatus, founders []NodeStatus) (kept int64) {
+	for _, f := range founders {
+		kept = max(kept, f.Kept)
+	}
+	return min(cmp.Or(kept, best.Revision), best.Revision)
+}
+
 // draft returns the founding of a cluster from this disk's contents.
 func (s situation) draft(self NodeStatus, founders []NodeStatus) (_ *datadir.Founding, err error) {
 	members := append(asMembers(s.founders()), s.absentVoters()...)
-	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders), Regions: s.disk.Regions.Keeping(self.Revision)}
+	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders), Regions: s.disk.Regions.Keeping(keptBy(self, founders))}
 	for i, f := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = f.ID, f.ID, f.ClientURLs
 		founding.Version = min(founding.Version, f.Newest.OrFirst(), max(cmp.Or(f.HoldVersion, compat.Newest), s.disk.Version))

@@ -41,6 +41,8 @@ type NodeStatus struct {
 	Origin   uint64 `json:",omitempty"`
 	Revision int64  `json:",omitempty"`
 	Accepted bool   `json:",omitempty"` // see datadir.Seed
+	// Kept is the revision up to which a founder of a promoted region is known to have every write.
+	Kept int64 `json:",omitempty"`
 	// History has the entries that an accepted disk's Contents came from.
 	History  epoch.History `json:",omitzero"`
 	Restored bool          `json:",omitempty"` // see datadir.Identity
@@ -110,6 +112,9 @@ func (s situation) nodeStatus() NodeStatus {
 	own.Contents, own.Raise, own.Accepted, own.Origin, own.Revision = seed.Contents, seed.Raise, seed.Accepted, s.file.cluster, s.file.revision
 	if !own.Accepted {
 		return own
+	}
+	if takeover, promoted := s.disk.Regions.LastTakeover(); promoted {
+		own.Kept = takeover.Kept
 	}
 	own.History, own.Disputed, own.LeftOut = s.disk.Accepted, s.disk.Dispute != nil, s.leftOut()
 	if claims := s.claimsOnFile(); len(claims) > 0 {

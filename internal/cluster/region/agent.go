@@ -59,11 +59,12 @@ type Agent struct {
 	worked atomic.Pointer[time.Time]
 	// reachesStandby is what a member's last patrol found.
 	reachesStandby atomic.Bool
+	diskTrials     chan chan<- error
 }
 
 // New registers the agent's calls with the network.
 func New(o Options) *Agent {
-	a := &Agent{Options: o, role: newRole()}
+	a := &Agent{Options: o, role: newRole(), diskTrials: make(chan chan<- error)}
 	o.Network.HandleCall(peer.CallRegionCard, a.serveCard)
 	o.Network.HandleCall(peer.CallRetire, a.serveRetire)
 	o.Network.HandleCall(peer.CallPledge, a.servePledge)
@@ -72,9 +73,10 @@ func New(o Options) *Agent {
 
 // Run works until ctx ends.
 func (a *Agent) Run(ctx context.Context) {
-	var patrolling sync.WaitGroup
-	defer patrolling.Wait()
-	startPatrol := sync.OnceFunc(func() { patrolling.Go(func() { patrol{a}.run(ctx) }) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { a.runDiskTrials(ctx) })
+	startPatrol := sync.OnceFunc(func() { tasks.Go(func() { patrol{a}.run(ctx) }) })
 	interval, leader, complaints := stepInterval, switcher{Agent: a}, rate.Sometimes{Interval: complaintInterval}
 	if a.Region == "" {
 		interval = idleInterval

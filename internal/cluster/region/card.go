@@ -1,12 +1,15 @@
 package region
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -41,13 +44,24 @@ func (a *Agent) card() (card, error) {
 		ReadReplica: id.ReadReplica, Promoting: id.Promoting(), Working: a.Working(), ReachesStandby: a.reachesStandby.Load(),
 		Regions: id.Regions, Members: members, Applied: view.Mark().Index, Revision: view.Mark().Revision,
 	}
+	if own.Promoting {
+		own.Revision = seed.Keeps(a.Store)
+	}
+	if id.Founding != nil && own.Applied <= id.Since { // a leader that has committed nothing may have the only file
+		own.Working = false
+	}
 	if worked := a.worked.Load(); worked != nil {
 		own.Silence = time.Since(*worked)
 	}
 	return own, err
 }
 
-func (a *Agent) serveCard(context.Context, peer.Identity, []byte) ([]byte, error) {
+func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+	if string(body) == tryDiskFirst {
+		if err := a.tryDisk(ctx); err != nil {
+			return nil, err
+		}
+	}
 	own, err := a.card()
 	if err != nil {
 		return nil, err
@@ -55,37 +69,63 @@ func (a *Agent) serveCard(context.Context, peer.Identity, []byte) ([]byte, error
 	return encodeCard(own)
 }
 
-// survey returns the cards of those that answer under their names, and are of this store. This replica may be among them.
+// A reply is a card, or why there is none.
+type reply struct {
+	card
+	err error
+}
+
+var errStranger = errors.New("another replica answers at its address")
+
+// survey returns the cards of those that answer. This replica may be among them.
 func (a *Agent) survey(ctx context.Context, lists ...[]state.Member) []card {
-	replicas, store := slices.Concat(lists...), a.Store.StoreID()
-	cards := make([]card, len(replicas))
+	return cardsOf(a.poll(slices.Concat(lists...), func(m state.Member) (card, error) { return a.ask(ctx, m) }))
+}
+
+// poll asks all at once. It takes a card only under the replica's name, and of this store.
+func (a *Agent) poll(replicas []state.Member, ask func(state.Member) (card, error)) []reply {
+	replies, store := make([]reply, len(replicas)), a.Store.StoreID()
 	var asking sync.WaitGroup
 	for i, m := range replicas {
 		asking.Go(func() {
-			if c, err := a.ask(ctx, m); err == nil && c.Name == m.Name && (c.Store == store || store == 0) {
-				cards[i] = c
+			if c, err := ask(m); err == nil && c.Name == m.Name && (c.Store == store || store == 0) {
+				replies[i].card = c
+			} else {
+				replies[i].err = cmp.Or(err, errStranger)
 			}
 		})
 	}
 	asking.Wait()
-	return those(cards, func(c card) bool { return c.Name != "" })
+	return replies
+}
+
+func cardsOf(replies []reply) []card {
+	return convert(those(replies, func(r reply) bool { return r.err == nil }), func(r reply) card { return r.card })
 }
 
 func (a *Agent) ask(ctx context.Context, m state.Member) (card, error) {
+	return a.askWithin(ctx, cardTimeout, m, nil)
+}
+
+func (a *Agent) askWithin(ctx context.Context, limit time.Duration, m state.Member, request []byte) (_ card, err error) {
+	var body []byte
 	if peer.Overlap(m.PeerURLs, a.PeerURLs) {
-		return a.card()
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		body, err = a.serveCard(ctx, peer.Identity{}, request)
+	} else {
+		body, err = a.call(ctx, limit, m.PeerURLs, peer.CallRegionCard, request)
 	}
-	reply, err := a.call(ctx, m.PeerURLs, peer.CallRegionCard, nil)
 	if err != nil {
 		return card{}, err
 	}
-	return decodeCard(reply)
+	return decodeCard(body)
 }
 
-// call tries a replica's URLs in turn.
-func (a *Agent) call(ctx context.Context, urls []string, method peer.Method, body []byte) (reply []byte, err error) {
+// call tries a replica's URLs in turn, each within the limit.
+func (a *Agent) call(ctx context.Context, limit time.Duration, urls []string, method peer.Method, body []byte) (reply []byte, err error) {
 	for _, url := range urls {
-		ctx, cancel := context.WithTimeout(ctx, a.Network.Stretch(peer.Address{URL: url}, cardTimeout, cardTrips))
+		ctx, cancel := context.WithTimeout(ctx, a.Network.Stretch(peer.Address{URL: url}, limit, cardTrips))
 		reply, err = a.Network.Tell(ctx, url, method, body)
 		if cancel(); err == nil {
 			break

@@ -1,23 +1,22 @@
 package region
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
 
+const runbook = `"A forced promotion does not finish" in docs/operate/standby-region.md`
+
 // Loss says what a forced promotion gives up.
 type Loss struct {
-	// Revision is the last that is kept.
+	// Revision is the last up to which every write is kept.
 	Revision int64 `json:"revision"`
 	// Silence is how long ago the region last heard from a leader, or zero if its replicas have restarted since.
 	Silence time.Duration `json:"silence,omitempty"`
@@ -26,8 +25,8 @@ type Loss struct {
 }
 
 // force has the replicas of this region that answer found a cluster, unless it is a dry run. There is no loss if one has been founded.
-func (o operator) force(ctx context.Context, name string, dryRun bool) (*Loss, error) {
-	id := *o.Store.Identity()
+func (o operator) force(ctx context.Context, given Order) (*Loss, error) {
+	id, name := *o.Store.Identity(), given.Region
 	next := id.Regions
 	if err := requireRegistered(next, name); err != nil {
 		return nil, err
@@ -36,15 +35,27 @@ func (o operator) force(ctx context.Context, name string, dryRun bool) (*Loss, e
 	case settled && o.Working():
 		return nil, nil
 	case settled:
-		return nil, refusef("%q is the primary already: if it has lost its majority for good, promote the standby or use `swapline accept`", name)
+		return nil, refusef("%q is the primary already, and has no leader: wait, if it has only just been promoted. "+
+			"If it has lost its majority for good, promote the standby or use `swapline accept`", name)
 	case name == next.Standby.Name:
 		next.Primary, next.Standby = next.Standby, next.Primary
 	}
 	if !lists(next.Primary.Replicas, o.PeerURLs) {
 		return nil, refusef("%q is not registered in %q: give only that region's replicas in --endpoints", o.Name, name)
 	}
-	cards := o.survey(ctx, next.Primary.Replicas, next.Standby.Replicas)
-	if working := those(cards, func(c card) bool { return c.Working }); len(working) > 0 {
+	for _, replica := range given.GiveUp {
+		if !slices.ContainsFunc(next.Primary.Replicas, func(m state.Member) bool { return m.Name == replica }) {
+			return nil, refusef("--give-up names %.70q, which is not registered in %q", replica, name)
+		}
+	}
+	var (
+		others []card
+		asking sync.WaitGroup
+	)
+	asking.Go(func() { others = o.survey(ctx, next.Standby.Replicas) })
+	replies := o.canvass(ctx, next.Primary.Replicas)
+	asking.Wait()
+	if working := those(append(cardsOf(replies), others...), func(c card) bool { return c.Working }); len(working) > 0 {
 		return nil, refusef("%q still hears a leader, so nothing need be lost: promote without --force", working[0].Name)
 	}
 	takeover := state.Takeover{Cluster: id.Cluster, Region: name, At: time.Now().UnixMicro()}
@@ -52,74 +63,19 @@ func (o operator) force(ctx context.Context, name string, dryRun bool) (*Loss, e
 		takeover.Cluster, next.Takeovers = next.Takeovers[last].Cluster, next.Takeovers[:last]
 	}
 	next.Serial, next.Switching, next.Takeovers = next.Serial+1, false, append(slices.Clip(next.Takeovers), takeover)
-	order, loss := draft(next, cards)
-	switch {
-	case !isMajority(len(order.Founders), next.Primary):
-		return nil, refusef("most replicas of %q must take part, and %q do not answer or have no data: start them, or restore the disk of one that is left", name, loss.Absent)
-	case dryRun:
-		return &loss, nil
+	order, loss, err := draft{next, replies, given.GiveUp, id}.order()
+	if err != nil || given.DryRun {
+		return &loss, err
 	}
 	o.Logger.Warn("an operator promotes this region by force", "region", name, "revision", loss.Revision, "without", loss.Absent)
 	return &loss, o.pledgeAll(context.WithoutCancel(ctx), order)
 }
 
-// draft returns the order that founds a cluster with this record.
-func draft(next state.Regions, cards []card) (order seed.Promotion, loss Loss) {
-	order = seed.Promotion{Regions: next, Founders: map[string][]string{}}
-	replaced := next.Takeovers[len(next.Takeovers)-1].Cluster
-	for _, m := range next.Primary.Replicas {
-		c, _ := cardOf(m.Name, cards)
-		if hasData := c.Cluster == replaced && c.Applied > 0; c.Region != next.Primary.Name || !hasData && !c.Promoting {
-			loss.Absent = append(loss.Absent, m.Name)
-			continue
-		}
-		order.Founders[m.Name], loss.Revision = m.PeerURLs, max(loss.Revision, c.Revision)
-		if c.Silence != 0 {
-			loss.Silence = min(cmp.Or(loss.Silence, c.Silence), c.Silence)
-		}
+// AwaitsFounders says why a founder with a blank file can take no order. It returns "" at any other replica.
+func (a *Agent) AwaitsFounders() string {
+	id := *a.Store.Identity()
+	if !id.Promoting() {
+		return ""
 	}
-	return order, loss
-}
-
-// pledgeAll takes this replica last, since it then stops.
-func (o operator) pledgeAll(ctx context.Context, order seed.Promotion) error {
-	body, err := encodePromotion(order)
-	if err != nil {
-		return err
-	}
-	var calls errgroup.Group
-	for name, urls := range order.Founders {
-		if name == o.Name {
-			continue
-		}
-		calls.Go(func() error {
-			if _, err := o.call(ctx, urls, peer.CallPledge, body); err != nil {
-				return status.Errorf(codes.Unavailable, "swapline: %q may not have taken the order, so give it again: %v", name, err)
-			}
-			return nil
-		})
-	}
-	if err := calls.Wait(); err != nil || order.Founders[o.Name] == nil {
-		return err
-	}
-	return o.pledge(order)
-}
-
-func (a *Agent) servePledge(_ context.Context, _ peer.Identity, body []byte) ([]byte, error) {
-	order, err := decodePromotion(body)
-	if err != nil {
-		return nil, err
-	}
-	return nil, a.pledge(order)
-}
-
-func (a *Agent) pledge(order seed.Promotion) error {
-	if a.Region == "" || order.Regions.Primary.Name != a.Region || order.Founders[a.Name] == nil {
-		return refusef("the order is not for %q", a.Name)
-	}
-	accepted, err := seed.Pledge(a.Store, order)
-	if err == nil && !accepted {
-		a.role.reopen()
-	}
-	return err
+	return fmt.Sprintf("%q has set its disk aside, and waits for the best of %q: if that one is gone for good, see %s", a.Name, slices.Sorted(maps.Keys(seed.FoundersOf(id))), runbook)
 }

@@ -37,6 +37,8 @@ type Order struct {
 	Region string `json:"region,omitempty"`
 	// Replicas names those to register.
 	Replicas []string `json:"replicas,omitempty"`
+	// GiveUp names replicas that a forced promotion is to go without, though they may be ahead.
+	GiveUp []string `json:"giveUp,omitempty"`
 	// DryRun makes every check of a promotion, and changes nothing.
 	DryRun bool `json:"dryRun,omitempty"`
 }
@@ -60,7 +62,7 @@ func (a *Agent) Obey(ctx context.Context, order Order) (Report, error) {
 	case Promote:
 		err = o.promote(ctx, order.Region, order.DryRun)
 	case Force:
-		loss, err = o.force(ctx, order.Region, order.DryRun)
+		loss, err = o.force(ctx, order)
 	default:
 		err = status.Errorf(codes.InvalidArgument, "swapline: there is no order %.50q", order.Verb)
 	}

@@ -89,8 +89,11 @@ func TestOfTwoClustersAtMostOneYields(t *testing.T) {
 }
 
 func TestNobodyYieldsToAMinorityOfFounders(t *testing.T) {
-	founder := card{Cluster: 2, Regions: state.Regions{Primary: state.Region{Replicas: membersOf("xyz")}}}
-	if established(founder, []card{founder, {Cluster: 1}, {}}) || !established(founder, []card{founder, founder}) {
+	founder := card{Cluster: 2, Applied: 1, Regions: state.Regions{Primary: state.Region{Replicas: membersOf("xyz")}}}
+	if established(founder, []card{founder, {Cluster: 2}, {Cluster: 2}}) {
+		t.Error("a founding counts with one file")
+	}
+	if established(founder, []card{founder, {Cluster: 1, Applied: 1}, {}}) || !established(founder, []card{founder, founder}) {
 		t.Error("a founding counts with other than a majority")
 	}
 }

@@ -42,6 +42,9 @@ type Replica struct {
 func (a *Agent) report(ctx context.Context) Report {
 	id := a.Store.Identity()
 	report := Report{Regions: id.Regions}
+	if id.Promoting() { // it knows only what its own disk would keep
+		report.Regions = id.Regions.Keeping(0)
+	}
 	cards := a.survey(ctx, report.Primary.Replicas, report.Standby.Replicas)
 	for _, region := range []state.Region{report.Primary, report.Standby} {
 		for _, m := range region.Replicas {

@@ -18,6 +18,12 @@ const (
 	cardTrips   = 4
 )
 
+// For pledge.go.
+const (
+	// pledgeTimeout allows for two syncs of a busy disk.
+	pledgeTimeout = 20 * time.Second
+)
+
 // For role.go.
 const (
 	// removalTimeout is how long a member that has sent its clients away waits to be removed, before it serves again.
@@ -34,8 +40,9 @@ const (
 
 // For yield.go.
 const (
-	// patrolInterval is how often a voter asks the standby whether it has taken over.
+	// patrolInterval is how often a replica of either region asks the standby whether it has taken over.
 	patrolInterval = 250 * time.Millisecond
-	// A read replica asks only once it has had no upstream for orphanedAfter, so that an election brings no crowd.
-	orphanedAfter = 2 * time.Second
+	// Any other asks one of them every glanceInterval. It asks all only once it has had no upstream for orphanedAfter, so that an election brings no crowd.
+	glanceInterval = 2 * time.Second
+	orphanedAfter  = 2 * time.Second
 )

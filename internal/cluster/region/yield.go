@@ -16,20 +16,43 @@ import (
 // A patrol finds out whether the store has gone on without this replica.
 type patrol struct{ *Agent }
 
-// Vet returns why a member must not start, if it must not. So a region that returns within reach of its successor takes no write.
+// Vet returns why a replica must not start, if it must not. So a region that returns within reach of its successor takes no write.
 func (a *Agent) Vet(ctx context.Context) error {
 	regions := a.known()
+	if !a.concerned(regions) && !regions.Switching {
+		regions.Primary.Replicas = nil
+	}
 	return patrol{a}.judge(a.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas))
+}
+
+// concerned reports whether this replica votes, or may come to.
+func (a *Agent) concerned(regions state.Regions) bool {
+	return a.Node != nil || lists(regions.Standby.Replicas, a.PeerURLs) || lists(regions.Primary.Replicas, a.PeerURLs)
+}
+
+// glance is the round of a read replica that has an upstream, and may be one of thousands.
+// Now and then it asks the next replica that could be promoted, and reports whether that one has been.
+func (p patrol) glance(ctx context.Context, round int, regions state.Regions) bool {
+	const every = int(glanceInterval / patrolInterval)
+	replicas := regions.Standby.Replicas
+	if regions.Switching {
+		replicas = slices.Concat(replicas, regions.Primary.Replicas)
+	}
+	if round%every != 0 || len(replicas) == 0 {
+		return false
+	}
+	c, _ := p.ask(ctx, replicas[round/every%len(replicas)]) // silence says nothing
+	return supersedes(c, *p.Store.Identity())
 }
 
 func (p patrol) run(ctx context.Context) {
 	// Fellow replicas may know more than one that has no leader, or no way to the standby.
-	for worked, cutOff := time.Now(), false; wait.Sleep(ctx, patrolInterval); {
+	for round, worked, cutOff := 1, time.Now(), false; wait.Sleep(ctx, patrolInterval); round++ {
 		working, regions := p.Working(), p.known()
 		if working {
 			worked = time.Now()
 		}
-		if p.Node == nil && time.Since(worked) < orphanedAfter {
+		if !p.concerned(regions) && time.Since(worked) < orphanedAfter && !p.glance(ctx, round, regions) {
 			continue
 		}
 		if working && !cutOff {
@@ -80,9 +103,9 @@ func supersedes(c card, id datadir.Identity) bool {
 	return their.At > our.At || their.At != our.At && their.Cluster == our.Cluster && their.Region == our.Region
 }
 
-// established reports whether the card's cluster is known to have had a majority. A promotion can fail half way.
+// established reports whether the card's cluster is known to have had a majority with files. A promotion can fail half way.
 func established(c card, cards []card) bool {
-	fellows := those(cards, func(other card) bool { return other.Cluster == c.Cluster })
+	fellows := those(cards, func(other card) bool { return other.Cluster == c.Cluster && other.Applied > 0 })
 	return c.Working || c.ReadReplica || isMajority(len(fellows), c.Regions.Primary)
 }
 

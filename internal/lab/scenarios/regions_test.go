@@ -288,7 +288,8 @@ func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 	s.west[2].Kill()
 	lost := s.save(east, "/app/lost")
 	s.refuses("see --force", s.west, "promote", "west", "--timeout=1s", asRoot)
-	s.matches(s.region(s.west, "promote", "west", "--force", "--dry-run"), fmt.Sprintf(`up to revision %d\.`, kept), `last heard from a leader`, `no part.*replica-6`, `Nothing has changed`)
+	s.refuses("name it in --give-up", s.west, "promote", "west", "--force", asRoot)
+	s.matches(s.region(s.west, "promote", "west", "--force", "--give-up=replica-6", "--dry-run"), fmt.Sprintf(`up to revision %d\.`, kept), `last heard from a leader`, `no part.*replica-6`, `Nothing has changed`)
 	s.refuses("permission denied", s.west, "promote", "west", "--force", "--user=app:SECRET")
 	s.refuses("authentication failed", s.west, "promote", "west", "--force", "--user=root:WRONG")
 	s.refuses("user name is empty", s.west, "promote", "west", "--force")
@@ -296,7 +297,7 @@ func TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields(t *testing.T) {
 
 	began := time.Now()
 	for range 2 { // as if the first had been interrupted
-		s.matches(s.region(s.west, "promote", "west", "--force"), fmt.Sprintf(`It kept every write up to revision %d,`, kept), `The primary is west`)
+		s.matches(s.region(s.west, "promote", "west", "--force", "--give-up=replica-6"), fmt.Sprintf(`It kept every write up to revision %d,`, kept), `The primary is west`)
 		t.Logf("promoted after %v", time.Since(began))
 	}
 	if raised := s.save(west, "/app/new"); raised < began.UnixMicro() {

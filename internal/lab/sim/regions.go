@@ -335,8 +335,19 @@ func (t *twoRegions) cutPowerAtStep(m *machine, step string, within int, meanwhi
 	t.start(m)
 }
 
-func (t *twoRegions) force(s site, among []*machine) {
-	t.order(among, region.Order{Verb: region.Force, Region: s.name})
+// force repeats the order at any of some machines. It gives up the site's others, and those that have lost power.
+func (t *twoRegions) force(s site, among []*machine) (report region.Report) {
+	t.await(among[0], "take the order to promote by force", func(ctx context.Context) (err error) {
+		order := region.Order{Verb: region.Force, Region: s.name}
+		for _, m := range s.machines {
+			if !m.Running() || !slices.Contains(among, m) {
+				order.GiveUp = append(order.GiveUp, m.name)
+			}
+		}
+		report, err = tryOrder(ctx, pick(t.random, among), order)
+		return err
+	})
+	return report
 }
 
 // requireTakeover requires a machine of a promoted region to have a marker, and to go on above a revision.

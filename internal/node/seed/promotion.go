@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -23,19 +24,68 @@ type Promotion struct {
 	Founders map[string][]string
 }
 
-// Pledge saves an order, which [AcceptPledged] carries out. A disk that was accepted for an earlier one only changes its fellow founders.
+// FoundersOf returns those of the order that a disk is carrying out.
+func FoundersOf(id datadir.Identity) map[string][]string {
+	if id.Pledge == nil && id.Promoting() {
+		return id.Seed.Peers
+	}
+	return id.Pledge
+}
+
+// Pledge saves an order, which [AcceptPledged] carries out. A disk that was accepted for an earlier one only changes
+// its fellow founders, unless it has given way to one that may no longer be among them.
 func Pledge(disk *store.Store, order Promotion) (accepted bool, _ error) {
 	refusal := errors.New("this replica is not of the cluster that is to be replaced")
 	err := disk.UpdateIdentity(func(id *datadir.Identity) {
-		if accepted = id.Seed != nil && id.Promoting(); accepted {
-			seed := *id.Seed
-			seed.Peers = order.Founders
-			id.Seed, id.Regions, refusal = &seed, order.Regions, nil
-		} else if order.Regions.Replaced(id.Cluster) {
-			id.Pledge, id.Regions, refusal = order.Founders, order.Regions, nil
+		if id.Seed == nil || !id.Promoting() {
+			if order.Regions.Replaced(id.Cluster) {
+				id.Pledge, id.Regions, refusal = order.Founders, order.Regions, nil
+			}
+			return
 		}
+		dropped := slices.ContainsFunc(slices.Collect(maps.Keys(id.Seed.Peers)), func(name string) bool { return order.Founders[name] == nil })
+		if aside, _ := outdone(disk.Dir, *id); id.Pledge != nil || dropped && aside != "" {
+			id.Pledge = order.Founders
+		}
+		seed := *id.Seed
+		seed.Peers = order.Founders
+		id.Seed, id.Regions, accepted, refusal = &seed, order.Regions.Keeping(Committed(*id)), id.Pledge == nil, nil
 	})
 	return accepted, errors.Join(err, refusal)
+}
+
+// outdone returns the disk that a blank founder has set aside for a better one in this promotion, or "".
+func outdone(dir *datadir.Dir, live datadir.Identity) (datadir.Disk, datadir.Identity) {
+	if live.Seed == nil || live.Seed.Contents.Index > 0 {
+		return "", datadir.Identity{}
+	}
+	ours, _ := live.Regions.LastTakeover()
+	for _, disk := range slices.Backward(dir.Disks()) {
+		id, _ := disk.Identity() // it may be missing or damaged
+		if theirs, _ := id.Regions.LastTakeover(); id.Seed != nil && id.Seed.Contents.Index > 0 && theirs.Cluster == ours.Cluster {
+			return disk, id
+		}
+	}
+	return "", datadir.Identity{}
+}
+
+// Committed returns the last revision that a founder's own disk knew to be committed, which its takeover has until the founding.
+// A member's log may go on with entries in whose place another leader has acknowledged others. The fourth release notes none.
+func Committed(id datadir.Identity) int64 {
+	takeover, _ := id.Regions.LastTakeover()
+	return takeover.Kept
+}
+
+// Keeps returns the revision up to which a founder has every write, if need be on the disk that it has set aside.
+func Keeps(disk *store.Store) int64 {
+	id := *disk.Identity()
+	if disk.Applier.Applied() == 0 {
+		_, former := outdone(disk.Dir, id)
+		return Committed(former)
+	}
+	view := disk.Backend.Pin()
+	defer view.Release()
+	return cmp.Or(Committed(id), view.Mark().Revision)
 }
 
 // AcceptPledged makes a seed of a closed disk that has an order. A crash leaves that to be done again.
@@ -45,6 +95,34 @@ func AcceptPledged(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) e
 		return nil
 	}
 	logger.Warn("this region is being promoted by force: checking the disk, to found a cluster from it", "founders", slices.Sorted(maps.Keys(id.Pledge)))
+	if aside, former := outdone(dir, id); aside != "" {
+		former.Pledge, former.Regions = id.Pledge, id.Regions.Keeping(Committed(former))
+		if err := aside.SaveIdentity(former); err != nil {
+			return err
+		}
+		if err := dir.Reinstate(aside); err != nil {
+			return err
+		}
+		id = former
+	}
+	if id.Cluster != 0 { // or else an earlier try has noted it, and may have applied more
+		committed, err := committedOn(ctx, dir.Live(), id, logger)
+		if err != nil && !store.Doubted(err) {
+			return err
+		}
+		id.Regions = id.Regions.Keeping(committed)
+	}
 	seed := datadir.Seed{Peers: id.Pledge, Raise: true, Accepted: true, Absentees: datadir.Absentees{GiveUpReadReplicas: true}}
 	return seedOrBlank(ctx, dir, datadir.Identity{Seed: &seed, Pledge: id.Pledge, Regions: id.Regions}, logger)
+}
+
+// committedOn returns the revision of a member's file, or that at the end of a read replica's log.
+func committedOn(ctx context.Context, disk datadir.Disk, id datadir.Identity, logger *slog.Logger) (int64, error) {
+	if id.ReadReplica && !id.WasMember {
+		if err := applyLog(ctx, disk, id, logger); err != nil {
+			return 0, err
+		}
+	}
+	_, mark, err := disk.Origin()
+	return mark.Revision, err
 }
