@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -15,14 +14,13 @@ import (
 // A draft is all that decides who takes part in a forced promotion.
 //
 // Any replica that is left out may be ahead, so neither a time-out nor a repeated order leaves one out.
-// An order goes without those that the operator names, and those that were stopped and had no earlier order.
+// An order goes only without those that the operator names, and those that answer that they have no data.
 type draft struct {
 	// next is the new cluster's record.
 	next state.Regions
 	// replies has one for each replica of its primary.
 	replies []reply
 	giveUp  []string
-	own     datadir.Identity
 }
 
 func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
@@ -47,7 +45,7 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 	case doubt != "":
 		return order, loss, refusef("most replicas of %q must take part, and %s. If %q are gone for good, see %s", d.next.Primary.Name, doubt, loss.Absent, runbook)
 	case !most:
-		return order, loss, refusef("most replicas of %q must take part, and %q are stopped, given up or have no data: start them, or see %s", d.next.Primary.Name, loss.Absent, runbook)
+		return order, loss, refusef("most replicas of %q must take part, and %q are given up or have no data: see %s", d.next.Primary.Name, loss.Absent, runbook)
 	}
 	return order, loss, nil
 }
@@ -57,33 +55,20 @@ func (d draft) mayFound(c card) bool {
 	return c.Region == d.next.Primary.Name && (c.Promoting || c.Cluster == takeover.Cluster && c.Applied > 0)
 }
 
-// whyNotWithout returns what is wrong with a replica that cannot take part, unless the order may go without it unbidden.
+// whyNotWithout returns what is wrong with a replica that cannot take part, or "" if it has shown that it has no data.
 func (d draft) whyNotWithout(name string, r reply) string {
 	takeover, _ := d.next.LastTakeover()
-	switch ordered, leftOut := d.earlierOrder(name); {
-	case leftOut:
-		return ""
+	switch {
+	case errors.Is(r.err, syscall.ECONNREFUSED):
+		return fmt.Sprintf("%q refuses the connection: start it, or wait while it reads through its file for an earlier order", name)
+	case r.err != nil:
+		return fmt.Sprintf("%q does not answer, or cannot write to its disk (%v): mend it, or try a longer --timeout", name, r.err)
 	case r.Cluster != 0 && r.Regions.Replaced(takeover.Cluster):
 		return fmt.Sprintf("%q has carried out an earlier order: wait for the others to join it", name)
-	case ordered:
-		return fmt.Sprintf("%q may have taken an earlier order, and does not answer with its disk: wait while it reads through its file, or start it", name)
-	case errors.Is(r.err, syscall.ECONNREFUSED):
+	case r.Applied == 0:
 		return ""
-	case r.err != nil:
-		return fmt.Sprintf("%q does not answer, or cannot write to its disk (%v): try a longer --timeout, or mend or stop that replica", name, r.err)
-	case r.Cluster == takeover.Cluster && r.Applied > 0:
+	case r.Cluster == takeover.Cluster:
 		return fmt.Sprintf("%q lacks --region %s: restart it with that", name, d.next.Primary.Name)
 	}
-	return ""
-}
-
-// earlierOrder reports whether an order that stands may count on a replica, or is known to have gone without it.
-func (d draft) earlierOrder(name string) (ordered, leftOut bool) {
-	own, _ := d.own.Regions.LastTakeover()
-	unknown := slices.ContainsFunc(d.replies, func(r reply) bool {
-		theirs, _ := r.Regions.LastTakeover()
-		return r.Promoting && theirs.At != own.At
-	})
-	ordered = unknown || d.own.Promoting() && seed.FoundersOf(d.own)[name] != nil
-	return ordered, d.own.Promoting() && !ordered
+	return fmt.Sprintf("%q has the data of cluster %x, and this replica that of %x: wait for one to yield", name, r.Cluster, takeover.Cluster)
 }

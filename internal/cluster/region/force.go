@@ -63,7 +63,7 @@ func (o operator) force(ctx context.Context, given Order) (*Loss, error) {
 		takeover.Cluster, next.Takeovers = next.Takeovers[last].Cluster, next.Takeovers[:last]
 	}
 	next.Serial, next.Switching, next.Takeovers = next.Serial+1, false, append(slices.Clip(next.Takeovers), takeover)
-	order, loss, err := draft{next, replies, given.GiveUp, id}.order()
+	order, loss, err := draft{next, replies, given.GiveUp}.order()
 	if err != nil || given.DryRun {
 		return &loss, err
 	}

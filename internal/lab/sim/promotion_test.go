@@ -104,6 +104,19 @@ func TestForcedPromotionDoesNotGiveUpASilentReplica(t *testing.T) {
 	})
 }
 
+// Promises: region-2.
+func TestForcedPromotionDoesNotGiveUpAStoppedReplica(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		r := o.startRegions()
+		last, west := r.stagger(), r.standby.machines
+		r.crash(west[0])
+		r.requireRefusal(west[1], west[0])
+		r.start(west[0])
+		r.forceAll()
+		r.read(last[0], west...)
+	})
+}
+
 func TestRepeatedOrderKeepsAFounderWhosePortsAreClosed(t *testing.T) {
 	playStory(t, 3, func(o operator) {
 		r := o.startRegions()

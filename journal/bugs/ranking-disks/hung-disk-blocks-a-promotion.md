@@ -8,7 +8,7 @@
 
 **Cause.** That replica answered from memory, so each order counted on it.
 
-**Fix.** Each replica writes to its disk before any takes the order. One that cannot is named in a refusal, and can be stopped or given up.
+**Fix.** Each replica writes to its disk before any takes the order. One that cannot is named in a refusal, and can be given up.
 
 **Cost.** Two syncs at each replica, in a dry run too.
 
