@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/swapline/swapline/internal/cluster/region"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
@@ -206,8 +204,10 @@ func TestPromotionDoesNotCountUncommittedEntriesAsKept(t *testing.T) {
 		east, west := r.primary, r.standby.machines
 		r.promote()
 		r.crash(west[4])
-		r.until(west[3], "get a vote", func() bool {
-			return len(slices.DeleteFunc(r.members(east.machines[0]), (*pb.Member).GetIsLearner)) == 7
+		r.until(west[3], "get a vote", func() bool { // etcd's list shows a member that is to vote as a voter
+			return slices.ContainsFunc(r.order(east.machines, region.Order{Verb: region.Status}).Replicas, func(replica region.Replica) bool {
+				return replica.Name == west[3].name && replica.Role == region.Voter
+			})
 		})
 		time.Sleep(time.Second)
 		leader := r.leaderAmong(east.machines)

@@ -10,6 +10,8 @@
 
 **Fix.** Each founder first notes the revision that it knows to be committed, and the founding takes the highest.
 
+**Failed tries.** The first form of the test failed before it got to the promotion. It counted voters in etcd's list of members, which shows a new member as a voter before it has its vote, and so cut the regions apart while neither had a majority.
+
 **Cost.** The new primary may have some writes after that revision, as the message and the runbook now allow.
 
 **Tests.** `TestPromotionDoesNotCountUncommittedEntriesAsKept` (lab/sim).
