@@ -6,6 +6,7 @@
 
 | Entry | About | Status |
 |---|---|---|
+| [absent-standby-serves-the-old-primary](absent-standby-serves-the-old-primary.md) | A replica that missed a promotion served the old primary | fixed |
 | [accept-ignores-a-read-replica-that-is-ahead](accept-ignores-a-read-replica-that-is-ahead.md) | `accept` goes on without writes that a read replica has | open in part |
 | [accept-picks-a-side-of-a-rollback-in-one-directory](accept-picks-a-side-of-a-rollback-in-one-directory.md) | `accept` picked a side of a rollback within one directory | fixed |
 | [accept-picks-a-side-of-a-rollback](accept-picks-a-side-of-a-rollback.md) | `accept` picked a side of a rollback | fixed |
@@ -14,3 +15,9 @@
 | [accept-takes-the-older-copy](accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory | fixed |
 | [accepted-founder-ignores-newer-disks](accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks | replaced |
 | [accepted-read-replica-does-not-call](accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes | fixed |
+| [founders-yield-one-by-one](founders-yield-one-by-one.md) | A repeated promotion founded from the worst disk | fixed |
+| [hung-disk-blocks-a-promotion](hung-disk-blocks-a-promotion.md) | One hung disk blocked a forced promotion | fixed |
+| [old-primary-yields-to-blank-founders](old-primary-yields-to-blank-founders.md) | The old primary yielded to a cluster with no file | fixed |
+| [promotion-leaves-out-the-best-disk](promotion-leaves-out-the-best-disk.md) | A forced promotion dropped the best disk by itself | fixed |
+| [promotion-names-a-lost-revision](promotion-names-a-lost-revision.md) | A promotion named a revision as kept that it had lost | fixed |
+| [wait-outlasts-the-absent-standby](wait-outlasts-the-absent-standby.md) | Starting the absent voter did not end the wait after a reboot | fixed |
