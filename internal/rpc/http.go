@@ -33,6 +33,7 @@ type http1Server struct {
 func newHTTP1Server(opts Options) *http1Server {
 	h := &http1Server{conns: make(chan net.Conn), server: &http.Server{
 		Handler:           opts.HTTP,
+		ConnContext:       withHTTP1Conn,
 		ReadHeaderTimeout: greetingTimeout,
 		IdleTimeout:       httpIdleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -41,6 +42,10 @@ type exchange struct {
 	control *http.ResponseController
 	caller  rpc.Caller
 	reply   memory.Claim // only for the handler's goroutine
+	// part is the most that goes into one Write. Over HTTP/1 each becomes a chunk, and etcd3gw parses a chunk as a whole message.
+	part int
+	// written counts the bytes that an HTTP/1 connection has taken.
+	written func() int64
 
 	// A streamed request is read by another goroutine, which may outlive the handler.
 	mu      sync.Mutex
@@ -60,10 +65,11 @@ func (g *Gateway) begin(w http.ResponseWriter, r *http.Request) (*exchange, erro
 	x := &exchange{ResponseWriter: w, gateway: g, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
 	// An HTTP/2 connection has an account. One of HTTP/1 has one request at a time.
 	if stream := rpc.StreamOf(r.Context()); stream != nil {
-		x.caller.Account = stream.Account()
+		x.caller.Account, x.part = stream.Account(), piece
 	} else {
-		x.caller.Account = g.opts.Memory.NewAccount()
+		x.caller.Account, x.part = g.opts.Memory.NewAccount(), math.MaxInt32
 	}
+	x.written = func() int64 { return rpc.Written(r.Context()) }
 	x.request, x.reply = x.caller.Account.Claim(), x.caller.Account.Claim()
 	return x, nil
 }
@@ -170,7 +176,7 @@ func (x *exchange) refused() error {
 
 // Write sends a reply, or one message of a stream.
 func (x *exchange) Write(p []byte) (written int, err error) {
-	for part := range slices.Chunk(p, piece) {
+	for part := range slices.Chunk(p, x.part) {
 		stop := x.dropIfStalled(x.replyInTheWay())
 		n, err := x.ResponseWriter.Write(part)
 		stop()
@@ -193,19 +199,20 @@ func (x *exchange) replyInTheWay() func() bool {
 	return func() bool { return pool.Short() || oversize && pool.OversizeWanted() }
 }
 
-// dropIfStalled hangs up on the client if it holds memory that others need, a whole
+// dropIfStalled hangs up on the client if it holds memory that others need, and takes less than a piece in a whole
 // stallTime before stop is called. inTheWay is called under mu. Package rpc does this for HTTP/2.
 func (x *exchange) dropIfStalled(inTheWay func() bool) (stop func()) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	var timer *time.Timer
-	stopped := false
+	stopped, written := false, x.written()
 	timer = time.AfterFunc(stallTime, func() {
 		x.mu.Lock()
 		defer x.mu.Unlock()
-		switch {
+		before := written
+		switch written = x.written(); {
 		case stopped || x.ended:
-		case inTheWay():
+		case written-before < piece && inTheWay():
 			_ = errors.Join(x.control.SetReadDeadline(time.Now()), x.control.SetWriteDeadline(time.Now()))
 		default:
 			timer.Reset(stallTime)

@@ -9,6 +9,7 @@
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
 | [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
+| [large-event-silences-etcd3gw-watch](large-event-silences-etcd3gw-watch.md) | A watch response of over 64 KiB of JSON silenced etcd3gw's watch | fixed |
 | [node-refusal-livelock](node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever | fixed |
 | [node-repeats-a-write-whose-reply-is-dropped](node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped | open in part |
 | [older-go-client-hears-an-event-twice](older-go-client-hears-an-event-twice.md) | Each clean stop had older Go clients hear the last event twice | fixed |
