@@ -10,7 +10,9 @@ import (
 
 // mountGateway adds the JSON gateway to the pages, on all but the HTTP-only listeners.
 func (s *server) mountGateway(pages *http.ServeMux, front *rpc.Server, access gateway.Access) {
-	json := gateway.New(gateway.Options{Access: access, Call: front.Call, Memory: s.replica.Memory(), MaxRequest: s.limits.RequestBytes + messageSlack})
+	json := gateway.New(gateway.Options{
+		Access: access, Call: front.Call, Memory: s.replica.Memory(), Lasting: s.replica.Watches().Pool(), MaxRequest: s.limits.RequestBytes + messageSlack,
+	})
 	for _, prefix := range gateway.Prefixes {
 		pages.Handle(prefix, exceptOnPagesListeners(json.ServeHTTP))
 	}

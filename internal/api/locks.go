@@ -76,7 +76,7 @@ func waiting(desc grpc.ServiceDesc, name string) *grpc.ServiceDesc {
 
 // hold runs a call that may last, and charges its connection meanwhile.
 func (s lockService) hold(ctx context.Context, request proto.Message, handler func() error) error {
-	claim := rpc.StreamOf(ctx).Account().Claim()
+	claim := rpc.StreamOf(ctx).AccountIn(s.replica.Watches().Pool()).Claim()
 	defer claim.Release()
 	if !claim.TryGrow(waiterBytes+requestCopies*int64(proto.Size(request))) || claim.Oversize() {
 		return rpctypes.ErrGRPCRequestTooManyRequests

@@ -39,6 +39,7 @@ type exchangeKey struct{}
 type exchange struct {
 	http.ResponseWriter
 	gateway *Gateway
+	place   *memory.Account
 	control *http.ResponseController
 	caller  rpc.Caller
 	reply   memory.Claim // only for the handler's goroutine
@@ -59,10 +60,11 @@ type exchange struct {
 }
 
 func (g *Gateway) begin(w http.ResponseWriter, r *http.Request) (*exchange, error) {
-	if !g.open.Try(callBytes) {
+	place := g.places.of(r)
+	if !place.Try(callBytes) {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	x := &exchange{ResponseWriter: w, gateway: g, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
+	x := &exchange{ResponseWriter: w, gateway: g, place: place, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
 	// An HTTP/2 connection has an account. One of HTTP/1 has one request at a time.
 	if stream := rpc.StreamOf(r.Context()); stream != nil {
 		x.caller.Account, x.part = stream.Account(), piece
@@ -80,7 +82,7 @@ func (x *exchange) end() {
 	x.ended = true
 	x.request.Release()
 	x.reply.Release()
-	x.gateway.open.Add(-callBytes)
+	x.place.Add(-callBytes)
 }
 
 // body returns the request's body. One of known length is read at once. Any other

@@ -49,6 +49,8 @@ type Options struct {
 	// Call is [rpc.Server.Call].
 	Call   func(*rpc.Caller, string) (rpc.LocalCall, error)
 	Memory *memory.Pool
+	// Lasting is the memory for calls that may wait for any time.
+	Lasting *memory.Pool
 	// MaxRequest bounds one gRPC message from a client, in bytes.
 	MaxRequest int
 }
@@ -62,9 +64,7 @@ type Gateway struct {
 	routes *runtime.ServeMux
 	json   runtime.Marshaler
 	starts starts
-	// open pays for every call's goroutines and buffers. As one account, it gets
-	// no more than one client's share, however many connections there are.
-	open *memory.Account
+	places places
 }
 
 // New returns a gateway to all of etcd's services.
@@ -84,7 +84,7 @@ func New(opts Options) *Gateway {
 		v3lockpb.RegisterLockHandlerClient(ctx, routes, v3lockpb.NewLockClient(c)),
 		v3electionpb.RegisterElectionHandlerClient(ctx, routes, v3electionpb.NewElectionClient(c)),
 	)
-	return &Gateway{opts: opts, routes: routes, json: json, starts: newStarts(), open: opts.Memory.NewAccount()}
+	return &Gateway{opts: opts, routes: routes, json: json, starts: newStarts(), places: newPlaces(opts.Memory, opts.Lasting)}
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -11,6 +11,7 @@
 | [forwarded-lists-escape-the-budget](forwarded-lists-escape-the-budget.md) | A lagging replica took in sorted lists that it had no room for | fixed |
 | [full-disk-read-replica-memory](full-disk-read-replica-memory.md) | A read replica with a full disk kept every write in memory | fixed |
 | [huge-revision-memory](huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy | fixed |
+| [idle-calls-use-up-the-memory-for-requests](idle-calls-use-up-the-memory-for-requests.md) | Idle gateway watches cost another client its lease, and idle observers had lists refused | fixed |
 | [idle-watch-with-long-metadata-is-cut](idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled | fixed |
 | [large-writes-get-small-ones-refused](large-writes-get-small-ones-refused.md) | A flood of large writes got small ones refused | open in part |
 | [leaked-watchers-escape-the-budget](leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit | fixed |
