@@ -65,7 +65,9 @@ type Options struct {
 	// KeepWatches moves no watch stream to even out the replicas.
 	KeepWatches bool
 	// Gateway, if set, serves the JSON gateway.
-	Gateway *gateway.Access
+	Gateway bool
+	// Access binds the gateway and /status/usage.
+	Access gateway.Access
 	// HTTP serves every path but those of the gateway, /health, /livez, /readyz and /version.
 	HTTP    http.Handler
 	Logger  *slog.Logger
@@ -88,10 +90,10 @@ func Serve(ctx context.Context, opts Options) error {
 	}
 	s.register(front, opts)
 	drains := newDrainer(s, front, pages)
-	if opts.Gateway != nil {
-		s.mountGateway(pages, front, *opts.Gateway)
+	if opts.Gateway {
+		s.mountGateway(pages, front, opts.Access)
 	}
-	s.mountUsage(pages, front)
+	s.mountUsage(pages, front, opts)
 	reportTraffic(front, opts.Metrics)
 	defer s.observer.log.Start()()
 	group, ctx := errgroup.WithContext(ctx)

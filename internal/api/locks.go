@@ -143,6 +143,9 @@ func (s lockService) Leader(ctx context.Context, request *v3electionpb.LeaderReq
 func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	ctx, all := stream.Context(), contenders(request.Name, pb.RangeRequest_ASCEND)
 	return s.hold(ctx, request, func() error {
+		if err := s.guard.Read(s.credential(ctx), all); err != nil {
+			return err
+		}
 		var sent int64 // the revision of the last value
 		send := func(revision int64, kv *mvccpb.KeyValue) {
 			if kv.ModRevision != sent {
@@ -258,7 +261,7 @@ func pastCaller(ctx context.Context) (context.Context, context.CancelFunc) {
 // patiently repeats a read through an election or an overload, which must not cost a waiter its place. A dispute ends the wait.
 func patiently[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
 	for s.replica.Verdict().ForStream(health.Data) != health.Redirect {
-		if reply, err := query[R](ctx, s, request, read.Linearizable); !refused(err) || !wait.Sleep(ctx, readyPoll) {
+		if reply, err := queryKeys[R](ctx, s, request, read.Linearizable); !refused(err) || !wait.Sleep(ctx, readyPoll) {
 			return reply, err
 		}
 	}

@@ -25,8 +25,17 @@ import (
 	"github.com/swapline/swapline/internal/state/quota"
 )
 
-func (s *server) mountUsage(pages *http.ServeMux, front *rpc.Server) {
+// mountUsage holds the page to the gateway's settings.
+func (s *server) mountUsage(pages *http.ServeMux, front *rpc.Server, opts Options) {
 	pages.Handle("GET /status/usage", exceptOnPagesListeners(func(w http.ResponseWriter, r *http.Request) {
+		if err := opts.Access.Admit(w.Header(), r); err != nil {
+			http.Error(w, "swapline: the host is not in --host-whitelist, or the origin is not in --cors", http.StatusForbidden)
+			return
+		}
+		if !opts.Gateway && r.Header.Get("Authorization") != "" {
+			http.Error(w, "swapline: logging in over HTTP needs --enable-grpc-gateway", http.StatusForbidden)
+			return
+		}
 		conn := &localConn{front, rpc.Caller{Address: r.RemoteAddr, Account: s.replica.Memory().NewAccount()}}
 		w.Header().Set("Cache-Control", "no-store")
 		switch usage, err := conn.usage(r); {

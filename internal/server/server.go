@@ -101,12 +101,9 @@ func (s Server) runOnce(ctx context.Context, counter proof.Counter) error {
 		return cmp.Or(r.Run(stopped), err) // only Run closes a replica
 	}
 
-	var access *gateway.Access
-	if s.Settings.EnableGRPCGateway {
-		access = &gateway.Access{Origins: s.Settings.CORS, Hosts: s.Settings.HostWhitelist}
-	}
 	return s.serve(ctx, api.Options{
-		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), Gateway: access, SpillDir: s.Settings.DataDir,
+		Replica: r, Listeners: listeners, HTTP: s.pages(r, registry), SpillDir: s.Settings.DataDir,
+		Gateway: s.Settings.EnableGRPCGateway, Access: gateway.Access{Origins: s.Settings.CORS, Hosts: s.Settings.HostWhitelist},
 		ClientCertAuth: s.Settings.ClientCertAuth, TokenTTL: time.Duration(s.Settings.AuthTokenTTL) * time.Second,
 		Limits: s.Settings.Limits(), KeepWatches: !s.Settings.BalanceWatches, Logger: s.Logger, Metrics: registry,
 	})

@@ -21,7 +21,7 @@ func TestOriginsAndHostsMatchAsPeopleWriteThem(t *testing.T) {
 		r := httptest.NewRequest(http.MethodPost, "/v3/kv/range", nil)
 		r.Host = c.host
 		r.Header.Set("Origin", c.origin)
-		if err := access.admit(http.Header{}, r); (err == nil) != c.admitted {
+		if err := access.Admit(http.Header{}, r); (err == nil) != c.admitted {
 			t.Errorf("%+v: got %v", c, err)
 		}
 	}

@@ -88,7 +88,7 @@ func New(opts Options) *Gateway {
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if err := g.opts.admit(w.Header(), r); err != nil {
+	if err := g.opts.Admit(w.Header(), r); err != nil {
 		g.refuse(w, r, err)
 		return
 	}
@@ -123,8 +123,8 @@ func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	runtime.HTTPError(r.Context(), g.routes, g.json, w, r, err)
 }
 
-// admit also sets the headers that let an allowed page read the reply.
-func (a Access) admit(reply http.Header, r *http.Request) error {
+// Admit returns why a request may not use the store over HTTP, if it may not. It sets the headers that let an allowed page read the reply.
+func (a Access) Admit(reply http.Header, r *http.Request) error {
 	listed := func(list []string, name string) bool {
 		return slices.ContainsFunc(list, func(entry string) bool {
 			entry = strings.TrimSuffix(strings.TrimSpace(entry), "/") // as it is copied from a browser's address bar

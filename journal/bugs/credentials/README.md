@@ -17,4 +17,5 @@
 | [retired-client-authority-opens-peer-port](retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' | fixed |
 | [revocation-list-spells-its-issuer-otherwise](revocation-list-spells-its-issuer-otherwise.md) | A revoked certificate got in if the list spelled its issuer otherwise | fixed |
 | [tls-settings-with-no-effect-pass](tls-settings-with-no-effect-pass.md) | TLS versions and suites with no effect passed the check | fixed |
+| [usage-page-ignores-gateway-settings](usage-page-ignores-gateway-settings.md) | The usage page ignored the gateway's settings | fixed |
 | [version-1-revocation-list-refused](version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded | fixed |
