@@ -7,6 +7,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -86,9 +87,21 @@ func (s lockService) hold(ctx context.Context, request proto.Message, handler fu
 
 func (s lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (reply *v3lockpb.LockResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		key, header, err := s.contend(ctx, request.Name, request.Lease, nil, errSessionExpired)
-		reply = &v3lockpb.LockResponse{Header: header, Key: key.GetKey()}
-		return err
+		// An earlier call with this lease, at a slower replica, can write the key after this one and then take it back.
+		// So a waiter whose key has gone queues again, unless its lease has gone too.
+		for again := false; ; again = true {
+			key, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, IgnoreValue: true}, errSessionExpired)
+			reply = &v3lockpb.LockResponse{Header: header, Key: key.GetKey()}
+			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+				return errSessionExpired
+			}
+			if request.Lease == 0 || !errors.Is(err, errSessionExpired) {
+				return err
+			}
+			if ctx.Err() != nil {
+				return status.FromContextError(ctx.Err()).Err()
+			}
+		}
 	})
 	return reply, err
 }
@@ -100,7 +113,7 @@ func (s lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest
 
 func (s lockService) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (reply *v3electionpb.CampaignResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		key, header, err := s.contend(ctx, request.Name, request.Lease, request.Value, errNotLeader)
+		key, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
 		reply = &v3electionpb.CampaignResponse{Header: header, Leader: key}
 		return err
 	})
@@ -185,8 +198,9 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 }
 
 // contend puts the caller's key, and returns once it is the oldest. It fails with lost if the key goes meanwhile.
-func (s lockService) contend(ctx context.Context, name []byte, lease int64, value []byte, lost error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
-	private := lease == 0
+// rewrite is the put, less its key, for a key that is there already.
+func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRequest, lost error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
+	lease, private := rewrite.Lease, rewrite.Lease == 0
 	if private {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
@@ -195,9 +209,9 @@ func (s lockService) contend(ctx context.Context, name []byte, lease int64, valu
 		lease = granted.ID
 	}
 	own := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, lease), Lease: lease}
-	put := putOp(&pb.PutRequest{Key: own.Key, Value: value, Lease: lease})
-	enter := ifCreatedAt(own.Key, 0, put)
-	enter.Failure = []*pb.RequestOp{put, rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
+	rewrite.Key, rewrite.Lease = own.Key, lease
+	enter := ifCreatedAt(own.Key, 0, putOp(&pb.PutRequest{Key: own.Key, Value: rewrite.Value, Lease: lease}))
+	enter.Failure = []*pb.RequestOp{putOp(rewrite), rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
 	lasting, cancel := pastCaller(ctx)
 	entered, err := s.kv.Txn(lasting, enter)
 	if cancel(); err != nil {

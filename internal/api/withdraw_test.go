@@ -41,10 +41,14 @@ func TestAWaiterThatLeftACutOffReplicaLosesItsKeyAfterwards(t *testing.T) {
 	d := startDeparture(t)
 	time.Sleep(6 * time.Second) // longer than one write is tried
 	d.Heal()
-	soon, cancel := context.WithTimeout(d.ctx, 30*time.Second)
+	d.expectOnlyTheHolder(d.client)
+}
+
+func (h harness) expectOnlyTheHolder(client *clientv3.Client) {
+	soon, cancel := context.WithTimeout(h.ctx, 30*time.Second)
 	defer cancel()
-	d.expect("withdraw", cluster.Poll(soon, func() error {
-		if must(d.client.Get(d.ctx, "l/", clientv3.WithPrefix())).Count != 1 {
+	h.expect("withdraw", cluster.Poll(soon, func() error {
+		if must(client.Get(h.ctx, "l/", clientv3.WithPrefix())).Count != 1 {
 			return errors.New("its key stays, and will hold the lock for nobody")
 		}
 		return nil
@@ -63,4 +67,47 @@ func TestALockCallThatEndsLeavesTheKeyOfALaterMutex(t *testing.T) {
 	if must(d.client.Get(d.ctx, later.Key())).Count == 0 {
 		t.Error("the holder's key is gone")
 	}
+}
+
+// Promises: lock-2.
+func TestALockWaiterWhoseKeyIsTakenBackQueuesAgain(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	client := h.client(h.Node(0))
+	locks, lease := v3lockpb.NewLockClient(client.ActiveConnection()), int64(must(client.Grant(h.ctx, 600)).ID)
+	held, granted := must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")})), make(chan error, 1)
+	go func() { granted <- second(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l"), Lease: lease})) }()
+	h.expect("wait", h.Node(0).WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	key := fmt.Sprintf("l/%x", lease)
+	must(client.Delete(h.ctx, key))
+	must(locks.Unlock(h.ctx, &v3lockpb.UnlockRequest{Key: held.Key}))
+	if h.expect("the waiter", <-granted, nil); must(client.Get(h.ctx, key)).Count == 0 {
+		t.Error("it holds without a key")
+	}
+}
+
+func TestLockKeepsTheValueOfAWonCampaign(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	c := h.caller(h.Node(0).ClientURL, nil, false)
+	c.post("/v3/lease/grant", `{"ID":1,"TTL":600}`, "header")
+	c.post("/v3/election/campaign", `{"name":"ZQ==","lease":1,"value":"aGk="}`, "leader")
+	c.post("/v3/lock/lock", `{"name":"ZQ==","lease":1}`, `"key"`)
+	c.post("/v3/election/leader", `{"name":"ZQ=="}`, `"value":"aGk="`)
+}
+
+func TestWaitersThatAskAgainAndGiveUpTogetherLeaveNoKey(t *testing.T) {
+	const waiters = 50
+	h := start(t, cluster.Options{Size: 1})
+	client := h.client(h.Node(0))
+	locks := v3lockpb.NewLockClient(client.ActiveConnection())
+	must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")}))
+	waiting, leave := context.WithCancel(h.ctx)
+	for range waiters {
+		request := &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}
+		for range 2 {
+			go func() { _, _ = locks.Lock(waiting, request) }()
+		}
+	}
+	h.expect("wait", h.Node(0).WaitMetric(h.ctx, "swapline_watchers", 2*waiters), nil)
+	leave()
+	h.expectOnlyTheHolder(client)
 }

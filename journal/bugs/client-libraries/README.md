@@ -6,11 +6,14 @@
 
 | Entry | About | Status |
 |---|---|---|
+| [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | fixed |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
 | [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
 | [large-event-silences-etcd3gw-watch](large-event-silences-etcd3gw-watch.md) | A watch response of over 64 KiB of JSON silenced etcd3gw's watch | fixed |
+| [lock-erases-a-leaders-value](lock-erases-a-leaders-value.md) | Lock erased the value of a campaign with the same name and lease | fixed |
 | [node-refusal-livelock](node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever | fixed |
 | [node-repeats-a-write-whose-reply-is-dropped](node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped | open in part |
 | [older-go-client-hears-an-event-twice](older-go-client-hears-an-event-twice.md) | Each clean stop had older Go clients hear the last event twice | fixed |
 | [password-change-silences-others-behind-grpc-proxy](password-change-silences-others-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, one user's new password silenced other users' watches | fixed |
+| [retried-lock-waiter-keeps-its-key](retried-lock-waiter-keeps-its-key.md) | A waiter that asked again and then gave up kept its key | fixed |
