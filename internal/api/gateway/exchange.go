@@ -39,7 +39,7 @@ type exchangeKey struct{}
 type exchange struct {
 	http.ResponseWriter
 	gateway *Gateway
-	place   *memory.Account
+	place   share
 	control *http.ResponseController
 	caller  rpc.Caller
 	reply   memory.Claim // only for the handler's goroutine
@@ -61,7 +61,7 @@ type exchange struct {
 
 func (g *Gateway) begin(w http.ResponseWriter, r *http.Request) (*exchange, error) {
 	place := g.places.of(r)
-	if !place.Try(callBytes) {
+	if !place.enter() {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	x := &exchange{ResponseWriter: w, gateway: g, place: place, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
@@ -82,7 +82,7 @@ func (x *exchange) end() {
 	x.ended = true
 	x.request.Release()
 	x.reply.Release()
-	x.place.Add(-callBytes)
+	x.place.leave()
 }
 
 // body returns the request's body. One of known length is read at once. Any other

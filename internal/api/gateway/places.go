@@ -7,22 +7,25 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 )
 
-// places pay for open calls' goroutines and buffers. Each is one account, and so gets no more than
-// one client's share, however many connections there are. A kind of call that has used its share leaves the others theirs.
+// mostCalls of one kind may be open, before [memory.Budget]. The two kinds that last
+// must leave room among package rpc's places for plain requests over HTTP/2.
+const mostCalls = 4000
+
+// places keep each kind of call apart, so that one which has used its share leaves the others theirs.
 type places struct {
-	renewals, logins, others *memory.Account
+	renewals, logins, others share
 	// These calls may stay for any time, and would keep the memory for requests short.
-	waits, renewalStreams *memory.Account
+	waits, renewalStreams share
 }
 
 func newPlaces(requests, lasting *memory.Pool) places {
 	return places{
-		renewals: requests.NewAccount(), logins: requests.NewAccount(), others: requests.NewAccount(),
-		waits: lasting.NewAccount(), renewalStreams: lasting.NewAccount(),
+		renewals: newShare(requests), logins: newShare(requests), others: newShare(requests),
+		waits: newShare(lasting), renewalStreams: newShare(lasting),
 	}
 }
 
-func (p places) of(r *http.Request) *memory.Account {
+func (p places) of(r *http.Request) share {
 	switch path.Base(r.URL.Path) {
 	case "watch", "observe", "lock", "campaign":
 		return p.waits
@@ -35,4 +38,33 @@ func (p places) of(r *http.Request) *memory.Account {
 		return p.renewals
 	}
 	return p.others
+}
+
+// A share pays for open calls' goroutines and buffers. As one account, it gets
+// no more than one client would, however many connections there are.
+type share struct {
+	account *memory.Account
+	open    chan struct{}
+}
+
+func newShare(pool *memory.Pool) share {
+	return share{pool.NewAccount(), make(chan struct{}, memory.Budget(mostCalls))}
+}
+
+func (s share) enter() bool {
+	if !s.account.Try(callBytes) {
+		return false
+	}
+	select {
+	case s.open <- struct{}{}:
+		return true
+	default:
+		s.account.Add(-callBytes)
+		return false
+	}
+}
+
+func (s share) leave() {
+	<-s.open
+	s.account.Add(-callBytes)
 }

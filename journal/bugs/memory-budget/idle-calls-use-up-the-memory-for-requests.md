@@ -10,6 +10,8 @@
 
 **Fix.** Watches, observers and waiters are charged to the watchers' pool. In the gateway, keep-alives and logins each have an account of their own.
 
-**Cost.** Such calls now take room from watchers. Over HTTP/2, all gateway calls still share the server's 8,192 places for plain requests.
+**Failed try.** With only the larger pool as their limit, gateway watches could take half of a small process, and `TestGatewayKeepsToTheMemoryBudget` failed. Each kind of call is now held to 4,000.
+
+**Cost.** Such calls now take room from watchers.
 
 **Tests.** `TestIdleGatewayWatchesLeaveRoomForKeepAlives` and `TestIdleObserversLeaveRoomForLargeReads`.
