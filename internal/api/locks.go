@@ -87,19 +87,14 @@ func (s lockService) hold(ctx context.Context, request proto.Message, handler fu
 
 func (s lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (reply *v3lockpb.LockResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		// An earlier call with this lease, at a slower replica, can write the key after this one and then take it back.
-		// So a waiter whose key has gone queues again, unless its lease has gone too.
 		for again := false; ; again = true {
-			key, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, IgnoreValue: true}, errSessionExpired)
-			reply = &v3lockpb.LockResponse{Header: header, Key: key.GetKey()}
+			c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, IgnoreValue: true}, errSessionExpired)
+			reply = &v3lockpb.LockResponse{Header: header, Key: c.key.GetKey()}
 			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 				return errSessionExpired
 			}
-			if request.Lease == 0 || !errors.Is(err, errSessionExpired) {
+			if !errors.Is(err, errSessionExpired) || !s.takenBack(ctx, c) || ctx.Err() != nil {
 				return err
-			}
-			if ctx.Err() != nil {
-				return status.FromContextError(ctx.Err()).Err()
 			}
 		}
 	})
@@ -113,8 +108,8 @@ func (s lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest
 
 func (s lockService) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (reply *v3electionpb.CampaignResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		key, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
-		reply = &v3electionpb.CampaignResponse{Header: header, Leader: key}
+		c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
+		reply = &v3electionpb.CampaignResponse{Header: header, Leader: c.key}
 		return err
 	})
 	return reply, err
@@ -199,12 +194,12 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 
 // contend puts the caller's key, and returns once it is the oldest. It fails with lost if the key goes meanwhile.
 // rewrite is the put, less its key, for a key that is there already.
-func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRequest, lost error) (*v3electionpb.LeaderKey, *pb.ResponseHeader, error) {
+func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRequest, lost error) (contender, *pb.ResponseHeader, error) {
 	lease, private := rewrite.Lease, rewrite.Lease == 0
 	if private {
 		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
 		if err != nil {
-			return nil, nil, err
+			return contender{}, nil, err
 		}
 		lease = granted.ID
 	}
@@ -215,7 +210,7 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 	lasting, cancel := pastCaller(ctx)
 	entered, err := s.kv.Txn(lasting, enter)
 	if cancel(); err != nil {
-		return nil, nil, err
+		return contender{}, nil, err
 	}
 	if own.Rev = entered.Header.Revision; !entered.Succeeded {
 		own.Rev = entered.Responses[1].GetResponseRange().Kvs[0].CreateRevision
@@ -225,7 +220,7 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 	if err != nil {
 		s.withdrawals.start(rpc.StreamOf(ctx), c)
 	}
-	return own, header, err
+	return c, header, err
 }
 
 // A contender is one call's place in a queue. Calls with one lease share their key.
@@ -239,9 +234,32 @@ type contender struct {
 
 // look asks for the youngest key that is older than the contender's, if that is still there.
 func (c *contender) look() *pb.TxnRequest {
+	return ifCreatedAt(c.key.Key, c.key.Rev, rangeOp(c.older()))
+}
+
+func (c *contender) older() *pb.RangeRequest {
 	older := contenders(c.key.Name, pb.RangeRequest_DESCEND)
 	older.MaxCreateRevision, older.KeysOnly = c.key.Rev-1, true
-	return ifCreatedAt(c.key.Key, c.key.Rev, rangeOp(older))
+	return older
+}
+
+// takenBack reports whether a key that has gone went as in a withdrawal: written again, and then deleted behind an older key.
+// An earlier call with the same lease does that if its replica is slow. A key that was unlocked must not come back.
+func (s lockService) takenBack(ctx context.Context, c contender) bool {
+	rewritten, older := false, c.older()
+	err := s.follow(ctx, &pb.WatchCreateRequest{Key: c.key.Key, StartRevision: c.putAt + 1}, func(event *mvccpb.Event) bool {
+		if event.Type == mvccpb.Event_DELETE {
+			older.Revision = event.Kv.ModRevision
+			return false
+		}
+		rewritten = true
+		return true
+	})
+	if err != nil || !rewritten || older.Revision == 0 {
+		return false
+	}
+	ahead, err := patiently[*pb.RangeResponse](ctx, s.server, older)
+	return err == nil && len(ahead.Kvs) > 0
 }
 
 // awaitTurn waits for each older key to go, the youngest first, so that a release wakes one waiter.

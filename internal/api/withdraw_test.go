@@ -3,6 +3,8 @@ package api_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,20 +71,61 @@ func TestALockCallThatEndsLeavesTheKeyOfALaterMutex(t *testing.T) {
 	}
 }
 
-// Promises: lock-2.
-func TestALockWaiterWhoseKeyIsTakenBackQueuesAgain(t *testing.T) {
+// A queue is a lock with a holder, and one call that waits for it.
+type queue struct {
+	harness
+	client  *clientv3.Client
+	locks   v3lockpb.LockClient
+	held    string
+	request *v3lockpb.LockRequest
+	key     string
+	granted chan error
+}
+
+func startQueue(t *testing.T) queue {
 	h := start(t, cluster.Options{Size: 1})
 	client := h.client(h.Node(0))
 	locks, lease := v3lockpb.NewLockClient(client.ActiveConnection()), int64(must(client.Grant(h.ctx, 600)).ID)
-	held, granted := must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")})), make(chan error, 1)
-	go func() { granted <- second(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l"), Lease: lease})) }()
+	held := must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")}))
+	q := queue{h, client, locks, string(held.Key), &v3lockpb.LockRequest{Name: []byte("l"), Lease: lease}, fmt.Sprintf("l/%x", lease), make(chan error, 1)}
+	go func() { q.granted <- second(locks.Lock(h.ctx, q.request)) }()
 	h.expect("wait", h.Node(0).WaitMetric(h.ctx, "swapline_watchers", 1), nil)
-	key := fmt.Sprintf("l/%x", lease)
-	must(client.Delete(h.ctx, key))
-	must(locks.Unlock(h.ctx, &v3lockpb.UnlockRequest{Key: held.Key}))
-	if h.expect("the waiter", <-granted, nil); must(client.Get(h.ctx, key)).Count == 0 {
+	return q
+}
+
+func (q queue) expectNoLock() {
+	if err := <-q.granted; err == nil || !strings.Contains(err.Error(), "session is expired") {
+		q.t.Errorf("the waiter got the error %v", err)
+	}
+}
+
+// Promises: lock-2.
+func TestALockWaiterWhoseKeyIsTakenBackQueuesAgain(t *testing.T) {
+	q := startQueue(t)
+	late, leave := context.WithCancel(q.ctx)
+	go func() { _, _ = q.locks.Lock(late, q.request) }()
+	q.expect("wait", q.Node(0).WaitMetric(q.ctx, "swapline_watchers", 2), nil)
+	leave()
+	q.expectOnlyTheHolder(q.client)
+	must(q.client.Delete(q.ctx, q.held))
+	if q.expect("the waiter", <-q.granted, nil); must(q.client.Get(q.ctx, q.key)).Count == 0 {
 		t.Error("it holds without a key")
 	}
+}
+
+func TestALockWaiterThatIsUnlockedDoesNotQueueAgain(t *testing.T) {
+	t.Run("while it waits", func(t *testing.T) {
+		q := startQueue(t)
+		must(q.client.Delete(q.ctx, q.key))
+		must(q.client.Delete(q.ctx, q.held))
+		q.expectNoLock()
+	})
+	t.Run("by its retry, with nobody ahead", func(t *testing.T) {
+		q := startQueue(t)
+		must(q.client.Put(q.ctx, q.key, "", clientv3.WithIgnoreLease()))
+		must(q.client.Delete(q.ctx, "l/", clientv3.WithPrefix()))
+		q.expectNoLock()
+	})
 }
 
 func TestLockKeepsTheValueOfAWonCampaign(t *testing.T) {

@@ -8,8 +8,10 @@
 
 **Cause.** The first call's put came after the retry's, so its withdrawal took the key for its own.
 
-**Fix.** A Lock call whose key has gone queues again while its lease lives.
+**Fix.** A Lock call whose key has gone reads that key's history. If the key was written again, and then deleted behind an older one, the call queues again.
 
-**Cost.** It loses its place. Deleting a waiter's key no longer ends its call. A campaign in that position still fails with `not leader`, as the manual says.
+**Failed try.** The first fix queued again whenever the lease lived. A call on a dead connection could then bring back a key that its retry had unlocked, and hold the lock for nobody (`TestALockWaiterThatIsUnlockedDoesNotQueueAgain`).
+
+**Cost.** The waiter loses its place, and still fails if that history has been compacted. A campaign in that position still fails with `not leader`, as the manual says.
 
 **Tests.** `TestALockWaiterWhoseKeyIsTakenBackQueuesAgain`.
