@@ -17,7 +17,7 @@ type acceptCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"The stopped member's data directory."`
 	revisionChoice
 	WaitFor            config.URLs `placeholder:"URLS" help:"Peer URLs of read replicas to wait for, besides those that the disk lists."`
-	GiveUp             []string    `placeholder:"NAME" help:"Members and read replicas to go on without, with any writes that only they have."`
+	GiveUp             []string    `placeholder:"NAME" help:"Names or peer URLs of members and read replicas to go on without, with any writes that only they have."`
 	GiveUpReadReplicas bool        `help:"Give up every read replica that the disk lists."`
 }
 
@@ -43,13 +43,19 @@ func (c acceptCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if disk.ReadReplica {
+	switch {
+	case disk.ReadReplica && disk.Incomplete:
+		fmt.Printf("%s is a read replica's, and founds nothing. Its storage file is at revision %d.\n", c.DataDir, disk.Revision)
+	case disk.ReadReplica:
 		fmt.Printf("%s is a read replica's, and founds nothing. Its storage file now has all of its log, up to revision %d.\n", c.DataDir, disk.Revision)
-	} else if disk.Index == 0 {
+	case disk.Index == 0:
 		fmt.Printf("Accepted %s as empty: it will take the other members' data.\n", c.DataDir)
-	} else {
+	default:
 		fmt.Printf("Accepted %s at revision %d (cluster %x, term %d, index %d).\n", c.DataDir, disk.Revision, disk.Cluster, disk.Term, disk.Index)
 		c.explain()
+	}
+	if disk.Incomplete {
+		fmt.Println("Its log is damaged or missing, so it may lack later writes that this replica had. Use another replica's disk too, if one is left.")
 	}
 	for _, path := range disk.Kept {
 		fmt.Printf("%s is kept until you delete it.\n", path)

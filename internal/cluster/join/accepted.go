@@ -4,9 +4,10 @@ package join
 // Whichever replica may have more is heard first, or an operator gives it up by name.
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
-	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -21,57 +22,67 @@ func (s NodeStatus) history() epoch.History {
 	return last
 }
 
-// leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
-func (s situation) leftOut() (missing []string) {
-	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(s.file.members) == 1 {
-		return nil
-	}
-	urls := slices.Concat(s.othersURLs(s.founders()), s.PeerURLs)
-	for _, m := range s.file.members {
-		_, listed := s.founders()[m.Name]
-		if hasServed := m.Name != ""; hasServed && !listed && !peer.Overlap(m.PeerURLs, urls) && !slices.Contains(s.disk.Seed.GiveUp, m.Name) {
-			missing = append(missing, m.Name)
-		}
-	}
-	slices.Sort(missing)
-	return missing
-}
-
-// unheard returns the read replicas that a disk which founds from data has yet to hear.
-// An accepted disk waits for them. A restored one only asks.
-func (s situation) unheard() (readers []state.ReadReplica) {
-	if !s.recovering() {
-		return nil
-	}
-	seed := s.disk.Seed
-	if !seed.GiveUpReadReplicas {
-		readers = slices.DeleteFunc(slices.Clone(s.file.readReplicas), func(r state.ReadReplica) bool {
-			return slices.Contains(seed.GiveUp, r.Name) || slices.Contains(seed.GiveUp, r.URL)
-		})
-	}
-	for _, url := range seed.WaitFor {
-		readers = append(readers, state.ReadReplica{URL: url})
-	}
-	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool {
-		_, heard := s.claims[r.URL]
-		return heard
-	})
+// requireNothingLost is the one judge of whether the founders may go on from the best of their disks.
+// It reports the absent first: what to do about a claim depends on what they have.
+func requireNothingLost(best NodeStatus, founders []NodeStatus, claims []Claim) error {
+	return cmp.Or(requireAllHeard(best, founders), requireClaimsMet(best, claims))
 }
 
 // requireAllHeard refuses to found from the best of the accepted disks while a replica that may have more is missing.
 func requireAllHeard(best NodeStatus, founders []NodeStatus) error {
 	if len(best.LeftOut) > 0 {
 		return notYetf("the members %q may have writes that %q lacks, and its --initial-cluster does not list them. "+
-			"List each whose disk was accepted too. To go on without one, accept again with --give-up NAME", best.LeftOut, best.Name)
+			"List each whose disk was accepted too. To go on without one, accept again with --give-up NAME%s", best.LeftOut, best.Name, best.ambiguity())
 	}
 	for _, s := range founders {
 		if s.Unheard > 0 {
 			return notYetf("%q has not heard from %d of the read replicas, such as %s, and they may have writes that every founder lacks. "+
-				"Start them, or accept again with --give-up NAME or --give-up-read-replicas", s.Name, s.Unheard, s.FirstUnheard)
+				"Start them, or accept again with --give-up NAME or --give-up-read-replicas%s", s.Name, s.Unheard, s.FirstUnheard, s.ambiguity())
 		}
 	}
 	return nil
 }
+
+// ambiguity is a further sentence, if a name in --give-up could mean several replicas.
+func (s NodeStatus) ambiguity() string {
+	const shown = 5
+	if len(s.SharedNames) == 0 {
+		return ""
+	}
+	name := names(s.SharedNames)[0]
+	urls := s.SharedNames[name]
+	return fmt.Sprintf(". The name %q gives up nobody, as %d replicas have it: give up each that is lost by its peer URL, as in %q", name, len(urls), urls[:min(len(urls), shown)])
+}
+
+// requireClaimsMet refuses the best of the accepted disks if it lacks what a replica that is no founder has claimed.
+// It advises going on from a replica that is ahead only if that loses nothing of another's.
+func requireClaimsMet(best NodeStatus, claims []Claim) error {
+	var ahead *Claim
+	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
+		switch is := epoch.Rank(best.history(), c.history()); {
+		case c.precedes(best.Origin, best.history()):
+		case c.otherThan(best.Origin): // terms and indexes say nothing across clusters
+			return notYetf("%s has the data of cluster %x at %s, and %q that of cluster %x at revision %d, as when one has missed a restore: "+
+				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)
+		case is == epoch.Forked || c.forked:
+			return notYetf("%s is at %s, and a rollback has parted its history from that of %q at revision %d: "+
+				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.reach(), best.Name, best.Revision, c.howToKeep(), dropClaim)
+		case is == epoch.Equal || is == epoch.Behind:
+		case ahead == nil:
+			ahead = &c
+		case !ahead.covers(c):
+			return notYetf("%s, at %s, and %s, at %s, may each have writes that the other and %q lack: choose one, and as for the other, %s",
+				ahead.who(), ahead.reach(), c.who(), c.reach(), best.Name, dropClaim)
+		}
+	}
+	if ahead == nil {
+		return nil
+	}
+	return notYetf("%s, at %s, has entries that %q may lack at revision %d: to keep them, %s; to go on without them, %s",
+		ahead.who(), ahead.reach(), best.Name, best.Revision, ahead.howToKeep(), dropClaim)
+}
+
+const dropClaim = "stop it, and accept the founders again with --give-up NAME"
 
 // absentVoters returns the replicas of a promoted region that are no founders. They count as voters
 // whose disks were lost, so that of two promotions with different founders, only one can have a majority.

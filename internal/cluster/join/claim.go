@@ -1,11 +1,12 @@
 package join
 
 // A read replica founds nothing, but its disk can have writes that every voter which is left lacks.
-// Founders ask those that their data lists. One that an operator has accepted also calls them by itself.
+// Founders ask those that their data lists. One that has not reached its cluster since it started also calls them by itself.
 
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -19,7 +20,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// Claim is a read replica's word that it has applied its Cluster's History, up to Revision.
+// Claim is the word of a replica that is no founder: its disk has this History of its Cluster, and its file this Revision.
 // The third release sends only Last, Revision and Replica, and only to disks of its own cluster.
 type Claim struct {
 	Last     struct{ Index, Term uint64 }
@@ -29,10 +30,25 @@ type Claim struct {
 	Store    state.StoreID `json:",omitempty"`
 	Cluster  uint64        `json:",omitempty"`
 	History  epoch.History `json:",omitzero"`
+	// Unapplied counts the entries that only its log has.
+	Unapplied uint64 `json:",omitempty"`
+	// Member is its name, if it is an accepted member and no read replica.
+	Member string `json:",omitempty"`
+	// Listing is there only in the answer to a request for it.
+	Listing listing `json:",omitzero"`
 
 	// forked is set if the file of the founder that heard the claim shows another history.
 	forked bool
 }
+
+// A listing has the replicas that a storage file knows of.
+type listing struct {
+	Members      []state.Member
+	ReadReplicas []state.ReadReplica
+}
+
+// withListing is the request for a claim with its Listing. The fourth release ignores it.
+const withListing = "listing"
 
 func (c Claim) history() epoch.History {
 	if c.History.Last != 0 {
@@ -45,14 +61,58 @@ func (c Claim) compare(other Claim) int {
 	return cmp.Or(cmp.Compare(c.Last.Term, other.Last.Term), cmp.Compare(c.Last.Index, other.Last.Index), cmp.Compare(c.Replica, other.Replica))
 }
 
+func (c Claim) covers(other Claim) bool {
+	is := epoch.Rank(c.history(), other.history())
+	return is == epoch.Equal || is == epoch.Behind
+}
+
+func (c Claim) otherThan(cluster uint64) bool { return c.Cluster != 0 && c.Cluster != cluster }
+
+// precedes reports whether the cluster with this history was founded from the data of the claim's.
+// The operator who did that has already given up the rest of it.
+func (c Claim) precedes(cluster uint64, history epoch.History) bool {
+	founding := func(h epoch.History, cluster uint64) int {
+		return max(slices.IndexFunc(h.Epochs, func(e epoch.Epoch) bool { return e.ID == cluster }), 0)
+	}
+	if !c.otherThan(cluster) {
+		return false
+	}
+	inherited, theirOwn := history.Epochs[:founding(history, cluster)], c.History.Epochs[founding(c.History, c.Cluster):]
+	return slices.ContainsFunc(inherited, func(e epoch.Epoch) bool { return e.ID != 0 && slices.ContainsFunc(theirOwn, e.Is) })
+}
+
+func (c Claim) who() string {
+	if c.Member != "" {
+		return "the member " + c.Replica
+	}
+	return "the read replica " + c.Replica
+}
+
+func (c Claim) reach() string {
+	if c.Unapplied > 0 {
+		return fmt.Sprintf("revision %d with %d more entries in its log", c.Revision, c.Unapplied)
+	}
+	return fmt.Sprintf("revision %d", c.Revision)
+}
+
+func (c Claim) howToKeep() string {
+	if c.Member != "" {
+		return "give it and every founder one --initial-cluster that lists them all"
+	}
+	return "restore its storage file on every founder, once its disk was accepted too"
+}
+
 // claims keeps those that a founder has heard.
 type claims struct {
 	asked time.Time // by the one goroutine that collects
-	// called is set once a read replica has made its claim unasked.
+	// called is set once a replica has made its claim unasked.
 	called atomic.Bool
 
 	mu    sync.Mutex
 	heard map[string]Claim
+	// later is the listing of the most advanced read replica that is ahead, which is at laterURL.
+	later    listing
+	laterURL string
 }
 
 func (c *claims) hear(url string, claim Claim) {
@@ -64,10 +124,10 @@ func (c *claims) hear(url string, claim Claim) {
 	c.heard[url] = claim
 }
 
-func (c *claims) all() map[string]Claim {
+func (c *claims) all() (heard map[string]Claim, later listing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return maps.Clone(c.heard)
+	return maps.Clone(c.heard), c.later
 }
 
 // collect asks these read replicas, unless it has just done so.
@@ -90,11 +150,38 @@ func (c *claims) collect(ctx context.Context, through surveyor, readers []state.
 	c.asked = time.Now()
 }
 
-// claimsOnFile returns the claims to the cluster that wrote the file, the most advanced last.
+// learn asks the read replica that is furthest ahead whom it lists: replicas may have come since this disk stopped.
+func (c *claims) learn(ctx context.Context, through surveyor, now situation) {
+	var url string
+	for at, claim := range now.claims {
+		if claim.Member == "" && claim.Cluster == now.file.cluster && (url == "" || claim.compare(now.claims[url]) > 0) {
+			url = at
+		}
+	}
+	if url == "" || url == c.laterURL || !now.nodeStatus().TakesClaims || now.claims[url].Last.Index <= now.disk.Seed.Contents.Index {
+		return
+	}
+	if claim, err := ask[Claim](ctx, through, url, peer.CallClaim, []byte(withListing)); err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.later, c.laterURL = claim.Listing, url
+	}
+}
+
+// claimsOnFile returns the claims that bear on the file, those that it is least likely to meet last.
 func (s situation) claimsOnFile() []Claim {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Values(s.claims), Claim.compare), func(c Claim) bool {
-		return c.Last.Index == 0 || c.Cluster != 0 && c.Cluster != s.file.cluster
-	})
+	var own, others []Claim
+	for _, c := range slices.SortedFunc(maps.Values(s.claims), Claim.compare) {
+		stranger := c.Store != 0 && s.file.store != 0 && c.Store != s.file.store && c.Store != s.storeID()
+		switch {
+		case c.Last.Index == 0, s.founders()[c.Member] != nil: // a founder speaks for itself
+		case !c.otherThan(s.file.cluster):
+			own = append(own, c)
+		case !stranger && !c.precedes(s.file.cluster, s.disk.Accepted):
+			others = append(others, c)
+		}
+	}
+	return append(own, others...)
 }
 
 // highestClaimed returns the highest revision of a read replica of this store, in whichever of its clusters.
@@ -106,23 +193,3 @@ func (s situation) highestClaimed() (revision int64) {
 	}
 	return revision
 }
-
-// requireClaimsMet refuses the best of the accepted disks if it lacks what a read replica has claimed.
-func requireClaimsMet(best NodeStatus, claims []Claim) error {
-	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
-		switch is := epoch.Rank(best.history(), c.history()); {
-		case is == epoch.Forked || c.forked:
-			return notYetf("the read replica %s is at revision %d, and a rollback has parted its history from that of %q at revision %d: "+
-				"to keep only the read replica's, %s; to keep only the founder's, %s", c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)
-		case is != epoch.Equal && is != epoch.Behind:
-			return notYetf("the read replica %s, at revision %d, has entries that %q may lack at revision %d: to keep them, %s; to go on without them, %s",
-				c.Replica, c.Revision, best.Name, best.Revision, keepClaim, dropClaim)
-		}
-	}
-	return nil
-}
-
-const (
-	keepClaim = "restore its storage file on every founder, once its disk was accepted too"
-	dropClaim = "stop it, and accept the founders again with --give-up NAME"
-)

@@ -153,7 +153,7 @@ func (s *starter) HearContest(body []byte) error {
 	if got.Claim != nil {
 		s.claims.hear(cmp.Or(got.Claim.URL, got.Claim.Replica), *got.Claim)
 		if !s.claims.called.Swap(true) {
-			s.logger.Info("an accepted read replica has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
+			s.logger.Info("a replica that is no founder has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
 		}
 		return nil
 	}

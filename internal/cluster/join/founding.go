@@ -61,7 +61,7 @@ func (s situation) agree(self NodeStatus) (founders []NodeStatus, best NodeStatu
 			claims = append(claims, *f.Claim)
 		}
 	}
-	return founders, best, cmp.Or(requireClaimsMet(best, claims), requireAllHeard(best, founders))
+	return founders, best, requireNothingLost(best, founders, claims)
 }
 
 // storeOf returns the first store ID that a founder has.

@@ -54,7 +54,7 @@ type NodeStatus struct {
 	Stranded bool `json:",omitempty"`
 	// Survivor names a read replica that has called it, and has the data of a store in whose place it is.
 	Survivor string `json:",omitempty"`
-	// Claim is the most advanced that a read replica has made to an accepted disk.
+	// Claim is the most advanced that has been made to an accepted disk.
 	Claim *Claim `json:",omitempty"`
 	// Token is its --initial-cluster-token.
 	Token string `json:",omitempty"`
@@ -73,6 +73,10 @@ type NodeStatus struct {
 	// Unheard counts the read replicas that an accepted disk waits for, and FirstUnheard names one.
 	Unheard      int    `json:",omitempty"`
 	FirstUnheard string `json:",omitempty"`
+	// SharedNames has the names that it was told to give up and that several replicas have, with their peer URLs.
+	SharedNames map[string][]string `json:",omitempty"`
+	// TakesClaims is set by a disk with data that an operator has accepted. Any replica of its store may then make a claim unasked.
+	TakesClaims bool `json:",omitempty"`
 }
 
 func (s NodeStatus) inCluster() bool { return s.Cluster != 0 }
@@ -117,6 +121,7 @@ func (s situation) nodeStatus() NodeStatus {
 		own.Kept = takeover.Kept
 	}
 	own.History, own.Disputed, own.LeftOut = s.disk.Accepted, s.disk.Dispute != nil, s.leftOut()
+	own.SharedNames, own.TakesClaims = s.sharedNames(), own.hasData() && !s.disk.Promoting()
 	if claims := s.claimsOnFile(); len(claims) > 0 {
 		own.Claim = &claims[len(claims)-1]
 	}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -52,6 +54,9 @@ func (o *Outpost) Run(ctx context.Context) {
 		case o.Orphaned(), o.standsAsAccepted() && !o.Current(): // accepted disks look like voters without a leader
 			o.object(ctx)
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
+		case !met && !o.Current(): // its voters may have been accepted, and know nothing of it
+			o.claim(ctx, o.askVoters(ctx))
+			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
 		case !met && time.Since(tried) > meetingPause && o.Current():
 			tried, met = time.Now(), o.meet(ctx)
 		case met && !o.standsAsAccepted():
@@ -63,6 +68,10 @@ func (o *Outpost) Run(ctx context.Context) {
 func (o *Outpost) voters() []state.Member {
 	known, _ := o.roster() // the store is told of a failed read
 	return known.voters()
+}
+
+func (o *Outpost) askVoters(ctx context.Context) []answer {
+	return o.survey(ctx, o.othersURLs(nil, o.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
 }
 
 // meet notes the store's token, and that the cluster was alive. An added member needs no token, so it may ask several.
@@ -85,7 +94,7 @@ func (o *Outpost) meet(ctx context.Context) (met bool) {
 // It goes by the newest membership, since voters may have left while it was away.
 func (o *Outpost) object(ctx context.Context) {
 	id := o.store.Identity()
-	answers := o.survey(ctx, o.othersURLs(nil, o.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
+	answers := o.askVoters(ctx)
 	o.claim(ctx, answers)
 	voters := o.latest(answers).voters()
 	var (
@@ -120,36 +129,64 @@ func (o *Outpost) standsAsAccepted() bool {
 	return o.store.Identity().AcceptedAt == o.store.Applier.Applied()
 }
 
-// claim tells the accepted disks of this read replica's cluster what it has, unless it has gone on since it was accepted.
+// claim tells accepted disks what this read replica has. Those of earlier releases hear it only if it was accepted too.
 func (o *Outpost) claim(ctx context.Context, answers []answer) {
-	if !o.standsAsAccepted() {
+	if o.store.Partial() {
 		return
 	}
 	own, notices := o.ownClaim(), map[string]contest{}
 	for _, a := range answers {
-		if a.Accepted && a.hasData() && a.Origin == own.Cluster {
+		if a.TakesClaims || a.Accepted && a.hasData() && a.Origin == own.Cluster && o.standsAsAccepted() {
 			notices[a.url] = contest{Disk: a.ID, Claim: &own}
 		}
 	}
 	o.tell(ctx, notices)
 }
 
-// serveClaim answers a founder, once all of the log is applied.
-func (o *Outpost) serveClaim(ctx context.Context, _ peer.Identity, _ []byte) ([]byte, error) {
-	if err := o.store.Applier.Await(ctx, o.store.LastIndex()); err != nil {
-		return nil, err
+// serveClaim answers a founder.
+func (o *Outpost) serveClaim(_ context.Context, _ peer.Identity, request []byte) ([]byte, error) {
+	own := o.ownClaim()
+	if own.Last.Index == 0 {
+		own = o.claimSetAside(own)
 	}
-	return json.Marshal(o.ownClaim())
+	if string(request) == withListing {
+		file, err := summarize(o.store)
+		if err != nil {
+			return nil, err
+		}
+		own.Listing = listing{file.members, file.readReplicas}
+	}
+	return json.Marshal(own)
 }
 
+// ownClaim covers the log, all of which is committed. After a crash, the file catches up with that only through an upstream.
 func (o *Outpost) ownClaim() Claim {
 	view := o.store.Backend.Pin()
 	defer view.Release()
 	mark := view.Mark()
-	own := Claim{
-		Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0],
-		Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster, History: o.store.History().Through(mark.Index),
+	own := Claim{Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0], Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster}
+	if mark.Index == 0 {
+		return own
 	}
-	own.Last.Index, own.Last.Term, own.History.Committed = mark.Index, mark.Term, own.History.Last
-	return own
+	return own.of(o.store.History(), mark)
+}
+
+// claimSetAside returns the claim of a read replica that has no file. Only an upstream can make up for a disk that it has set aside.
+func (o *Outpost) claimSetAside(blank Claim) Claim {
+	disk, ok := o.store.Dir.SetAsideWithData()
+	if !ok {
+		return blank
+	}
+	cluster, history, _ := disk.History() // as far as it can be read
+	_, mark, _ := disk.Origin()
+	blank.Cluster = cluster
+	return blank.of(history, mark)
+}
+
+// of returns the claim for a read replica's disk with this history, whose file is at mark.
+func (c Claim) of(history epoch.History, mark backend.Mark) Claim {
+	last := history.Last
+	c.History, c.Revision = history, mark.Revision
+	c.Last.Index, c.Last.Term, c.History.Committed, c.Unapplied = last, history.Newest().Term, last, last-min(last, mark.Index)
+	return c
 }

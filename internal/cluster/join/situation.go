@@ -49,8 +49,10 @@ type calls struct {
 	invited  error
 	// survivor names the last replica to have contested this one's cluster, or its founding of an empty one.
 	survivor string
-	// claims has what read replicas have said of their disks, by peer URL.
+	// claims has what replicas that are no founders have said of their disks, by peer URL.
 	claims map[string]Claim
+	// later is the listing of the most advanced of those, if it is ahead of this disk.
+	later listing
 }
 
 // storeID returns the store that a disk with no cluster is meant for, or zero if nothing says.

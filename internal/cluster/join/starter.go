@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +71,8 @@ func summarize(disk *store.Store) (fileSummary, error) {
 func (s *starter) situation() situation {
 	now := s.opened
 	now.disk, now.now, now.newCluster, now.newStore = *s.store.Identity(), trouble.Wall(), datadir.NewID(), state.NewStoreID()
-	now.listening, now.claims = s.listener.listening(), s.claims.all()
+	now.listening = s.listener.listening()
+	now.claims, now.later = s.claims.all()
 	for url, c := range now.claims {
 		c.forked = epoch.Compare(s.store.DigestedFor(now.disk.Accepted, c.History), c.History) == epoch.Forked
 		now.claims[url] = c
@@ -92,6 +94,11 @@ func (s *starter) Join(ctx context.Context) error {
 	}
 	s.listener.start()
 	defer s.obstacle.Store(nil)
+	var announcer sync.WaitGroup
+	defer announcer.Wait()
+	joining, joined := context.WithCancel(ctx)
+	defer joined()
+	announcer.Go(func() { s.announce(joining) })
 	outside, contested := newComplaints(s.logger, "not in a cluster yet"), newComplaints(s.logger, "refusing clients")
 	for {
 		now, err := s.observe(ctx)
@@ -143,7 +150,8 @@ func (s *starter) observe(ctx context.Context) (situation, error) {
 	if err := s.remember(before, before.inviters); err != nil {
 		return before, err
 	}
-	s.claims.collect(ctx, s.surveyor, before.unheard())
+	s.claims.collect(ctx, s.surveyor, before.silent())
+	s.claims.learn(ctx, s.surveyor, s.situation())
 	answers := s.survey(ctx, before.toAsk())
 	after := s.situation()
 	after.answers = answers

@@ -6,7 +6,6 @@ import (
 
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/storage/backend"
-	"github.com/swapline/swapline/internal/storage/raftlog"
 )
 
 var errIncomplete = errors.New("it is a replica's storage file, and may lack the last writes, which were in that replica's log: " +
@@ -34,6 +33,5 @@ func endsItsLog(path string, mark backend.Mark) bool {
 	if own, err := backend.NewestFile(disk.State()); err != nil || own != filepath.Clean(path) {
 		return false
 	}
-	end, err := raftlog.End(disk.Log())
-	return err == nil && end <= mark.Index
+	return disk.EndsAt(mark.Index)
 }

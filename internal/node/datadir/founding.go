@@ -53,7 +53,7 @@ type Seed struct {
 type Absentees struct {
 	// WaitFor has the peer URLs of more read replicas.
 	WaitFor []string `json:",omitempty"`
-	// GiveUp has the names of those not to wait for. A read replica's peer URL will do too.
+	// GiveUp has the names or peer URLs of those not to wait for.
 	GiveUp []string `json:",omitempty"`
 	// GiveUpReadReplicas gives up all that are listed.
 	GiveUpReadReplicas bool `json:",omitempty"`

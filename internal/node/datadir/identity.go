@@ -71,6 +71,8 @@ type Identity struct {
 	Landmarks []epoch.TermBoundary `json:",omitempty"`
 	// Accepted is the history that an accepted disk had, as its file has since got entries that may never have been committed.
 	Accepted epoch.History `json:",omitzero"`
+	// Incomplete is set if an accepted disk may have had more than that, as its log was damaged or missing.
+	Incomplete bool `json:",omitempty"`
 	// Version is the highest that the cluster is known to have reached.
 	Version compat.Version `json:",omitempty"`
 	// Outdated is set if the first release wrote the file, and so would open the disk.

@@ -29,6 +29,8 @@ type Accepted struct {
 	Cluster uint64
 	// ReadReplica is set for a disk that founds nothing, and has only had its log applied.
 	ReadReplica bool
+	// Incomplete is set if the log is damaged or missing, so that the file may lack writes which the disk once had.
+	Incomplete bool
 	// Kept lists the paths that only an operator may delete.
 	Kept []string
 }
@@ -60,7 +62,7 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 		return Accepted{}, err
 	}
 	if id, _ := live.Identity(); id.ReadReplica {
-		return completeReadReplica(ctx, dir, id, logger)
+		return completeReadReplica(ctx, dir, logger)
 	}
 	newest, err := newestDisk(ctx, dir, logger)
 	if err == nil {
@@ -77,27 +79,45 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 	if err := live.RequireOwnStore(); err != nil { // only now, as the log may have had the cut
 		return Accepted{}, err
 	}
-	cluster, mark, err := live.Origin()
-	return Accepted{Mark: mark, Cluster: cluster, Kept: dir.Kept()}, err
+	return describe(dir)
+}
+
+func describe(dir *datadir.Dir) (Accepted, error) {
+	cluster, mark, err := dir.Live().Origin()
+	return Accepted{Mark: mark, Cluster: cluster, Incomplete: mark.Index > 0 && !dir.Live().EndsAt(mark.Index), Kept: dir.Kept()}, err
 }
 
 // completeReadReplica applies the log, so that the file alone can be restored. All of it was committed.
-func completeReadReplica(ctx context.Context, dir *datadir.Dir, id datadir.Identity, logger *slog.Logger) (Accepted, error) {
-	if err := applyLog(ctx, dir.Live(), id, logger); err != nil {
+func completeReadReplica(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (Accepted, error) {
+	live := dir.Live()
+	aside, hasData := dir.SetAsideWithData()
+	if _, mark, _ := live.Origin(); mark.Index == 0 && hasData {
+		if err := dir.Reinstate(aside); err != nil {
+			return Accepted{}, err
+		}
+	}
+	id, _ := live.Identity() // that of a disk which was set aside may be damaged
+	id.ReadReplica = true
+	_, history, err := live.History()
+	if err != nil {
 		return Accepted{}, err
 	}
-	if err := backend.Seal(dir.Live().State()); err != nil {
-		return Accepted{}, err
-	}
-	cluster, mark, err := dir.Live().Origin()
-	if err == nil {
-		id, err = dir.Live().Identity() // the log may have raised its version
+	complete := live.EndsAt(history.Last)
+	if err = applyLog(ctx, live, id, logger); err == nil && complete {
+		err = backend.Seal(live.State())
 	}
 	if err != nil {
 		return Accepted{}, err
 	}
-	id.AcceptedAt = mark.Index
-	return Accepted{Mark: mark, Cluster: cluster, ReadReplica: true, Kept: dir.Kept()}, dir.Live().SaveIdentity(id)
+	disk, err := describe(dir)
+	if err == nil {
+		id, err = live.Identity() // the log may have raised its version
+	}
+	if err != nil {
+		return Accepted{}, err
+	}
+	id.AcceptedAt, disk.ReadReplica = disk.Index, true
+	return disk, live.SaveIdentity(id)
 }
 
 // seedOrBlank gives the live disk the seed and the regions of a plan. Until that is done, it has the plan's pledge.
@@ -131,9 +151,10 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 			return err
 		}
 	}
+	incomplete := history.Last > 0 && !live.EndsAt(history.Last)
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
-	disowned := datadir.Identity{Members: old.Members, Accepted: history, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions}
+	disowned := datadir.Identity{Members: old.Members, Accepted: history, Incomplete: incomplete, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions}
 	if err := applyLog(ctx, live, disowned, logger); err != nil {
 		return err
 	}
@@ -145,7 +166,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 		return err
 	}
 	applied := seed.Contents.Index
-	end, err := logEnd(live, logger)
+	end, err := logEnd(live, applied, logger)
 	if store.Doubted(err) || err == nil && end > applied {
 		logger.Warn("the log is damaged or does not follow the storage file, so it is kept", "appliedUpTo", applied, "damage", err)
 		err = dir.Keep(live.Log())
@@ -161,10 +182,12 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 	if old.Dispute != nil {
 		logger.Warn("this disk's state was in dispute, and may be the wrong one")
 	}
-	if err := backend.Seal(live.State()); err != nil {
+	if incomplete {
+		logger.Warn("the log was damaged or missing, so the storage file may lack writes", "appliedUpTo", applied)
+	} else if err := backend.Seal(live.State()); err != nil {
 		return err
 	}
-	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Dispute: old.Dispute, Regions: plan.Regions})
+	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Incomplete: incomplete, Dispute: old.Dispute, Regions: plan.Regions})
 }
 
 // applyLog gives the disk an identity, and applies what follows the storage file in the log.
@@ -202,8 +225,12 @@ func applyLog(ctx context.Context, d datadir.Disk, id datadir.Identity, logger *
 	return group.Wait()
 }
 
-// logEnd returns the index of the log's last entry, if the log is whole.
-func logEnd(d datadir.Disk, logger *slog.Logger) (uint64, error) {
+// logEnd returns the index of the log's last entry, if that is after applied or the log is whole.
+func logEnd(d datadir.Disk, applied uint64, logger *slog.Logger) (uint64, error) {
+	// Opening would cut off the intact entries that follow a bad one, if no mark says that they were synced.
+	if last, err := raftlog.End(d.Log()); err == nil && last > applied {
+		return last, nil
+	}
 	log, err := raftlog.Open(raftlog.Options{Dir: d.Log(), AllowCopy: true, Logger: logger, Metrics: prometheus.NewRegistry()})
 	if err != nil {
 		return 0, err

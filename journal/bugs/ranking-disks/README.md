@@ -7,11 +7,17 @@
 | Entry | About | Status |
 |---|---|---|
 | [absent-standby-serves-the-old-primary](absent-standby-serves-the-old-primary.md) | A replica that missed a promotion served the old primary | fixed |
+| [accept-advises-a-restore-before-all-are-heard](accept-advises-a-restore-before-all-are-heard.md) | Accepted voters advised a restore from one read replica while a newer one was unheard | fixed |
+| [accept-ignores-a-read-replica-of-a-newer-cluster](accept-ignores-a-read-replica-of-a-newer-cluster.md) | `accept` went on from a disk that had missed a restore | fixed |
+| [accept-ignores-a-read-replicas-doubted-disk](accept-ignores-a-read-replicas-doubted-disk.md) | `accept` ignored a disk that a read replica had set aside | fixed |
 | [accept-ignores-a-read-replica-that-is-ahead](accept-ignores-a-read-replica-that-is-ahead.md) | `accept` goes on without writes that a read replica has | open in part |
+| [accept-misses-a-member-added-later](accept-misses-a-member-added-later.md) | `accept` went on without a running voter that no survivor listed | fixed |
+| [accept-never-hears-a-crashed-read-replica](accept-never-hears-a-crashed-read-replica.md) | Accepted voters never heard a read replica that had crashed | fixed |
 | [accept-picks-a-side-of-a-rollback-in-one-directory](accept-picks-a-side-of-a-rollback-in-one-directory.md) | `accept` picked a side of a rollback within one directory | fixed |
 | [accept-picks-a-side-of-a-rollback](accept-picks-a-side-of-a-rollback.md) | `accept` picked a side of a rollback | fixed |
 | [accept-prefers-an-uncommitted-term](accept-prefers-an-uncommitted-term.md) | `accept` preferred a later term to a committed write | fixed |
 | [accept-ranks-disks-that-were-in-dispute](accept-ranks-disks-that-were-in-dispute.md) | `accept` let the wrong side of a dispute win | fixed |
+| [accept-seals-a-file-that-lacks-writes](accept-seals-a-file-that-lacks-writes.md) | `accept` sealed a file that lacked writes of its log | fixed |
 | [accept-takes-the-older-copy](accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory | fixed |
 | [accepted-founder-ignores-newer-disks](accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks | replaced |
 | [accepted-read-replica-does-not-call](accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes | fixed |
@@ -21,3 +27,4 @@
 | [promotion-leaves-out-the-best-disk](promotion-leaves-out-the-best-disk.md) | A forced promotion dropped the best disk by itself | fixed |
 | [promotion-names-a-lost-revision](promotion-names-a-lost-revision.md) | A promotion named a revision as kept that it had lost | fixed |
 | [wait-outlasts-the-absent-standby](wait-outlasts-the-absent-standby.md) | Starting the absent voter did not end the wait after a reboot | fixed |
+| [give-up-drops-every-replica-of-a-name](give-up-drops-every-replica-of-a-name.md) | `accept --give-up NAME` dropped every read replica of that name | fixed |

@@ -1,0 +1,112 @@
+package join
+
+// Who may have more than an accepted disk, and has been neither heard nor given up.
+// A peer URL gives up the replica that has it. A name gives up one replica at most.
+
+import (
+	"slices"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// listed returns the members and read replicas in the file, and those that only a more advanced read replica knows of.
+func (s situation) listed() listing {
+	all := listing{slices.Clone(s.file.members), slices.Clone(s.file.readReplicas)}
+	known := map[string]bool{}
+	for _, r := range all.ReadReplicas {
+		known[r.URL] = true
+	}
+	for _, r := range s.later.ReadReplicas {
+		if !known[r.URL] {
+			all.ReadReplicas = append(all.ReadReplicas, r)
+		}
+	}
+	for _, m := range s.later.Members {
+		if !slices.ContainsFunc(all.Members, func(own state.Member) bool { return own.Name == m.Name }) {
+			all.Members = append(all.Members, m)
+		}
+	}
+	return all
+}
+
+func (s situation) foundersURLs() []string {
+	return slices.Concat(s.othersURLs(s.founders()), s.PeerURLs)
+}
+
+// named reports whether the operator has passed any of these names or peer URLs to --give-up.
+func (s situation) named(words ...string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(s.disk.Seed.GiveUp, word) })
+}
+
+// leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
+func (s situation) leftOut() (missing []string) {
+	members := s.listed().Members
+	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(members) == 1 {
+		return nil
+	}
+	urls, shared := s.foundersURLs(), s.sharedNames()
+	for _, m := range members {
+		_, listed := s.founders()[m.Name]
+		givenUp := s.named(m.PeerURLs...) || s.named(m.Name) && shared[m.Name] == nil
+		if hasServed := m.Name != ""; hasServed && !listed && !peer.Overlap(m.PeerURLs, urls) && !givenUp {
+			missing = append(missing, m.Name)
+		}
+	}
+	slices.Sort(missing)
+	return missing
+}
+
+// silent returns the read replicas that a disk which founds from data has yet to hear. It asks those that were
+// given up too, in case one is running after all. The other region's would only slow a promotion.
+func (s situation) silent() (readers []state.ReadReplica) {
+	if !s.recovering() {
+		return nil
+	}
+	if !s.disk.Promoting() {
+		readers = s.listed().ReadReplicas
+	}
+	for _, url := range s.disk.Seed.WaitFor {
+		if !peer.Overlap([]string{url}, s.foundersURLs()) { // a founder is heard as such
+			readers = append(readers, state.ReadReplica{URL: url})
+		}
+	}
+	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool {
+		_, heard := s.claims[r.URL]
+		return heard
+	})
+}
+
+// awaitedUnlessNamed returns the silent read replicas that nothing but their names may give up. Those of --wait-for have no name.
+func (s situation) awaitedUnlessNamed() []state.ReadReplica {
+	return slices.DeleteFunc(s.silent(), func(r state.ReadReplica) bool {
+		return r.Name != "" && (s.disk.Seed.GiveUpReadReplicas || s.named(r.URL))
+	})
+}
+
+// sharedNames returns the names in --give-up that could mean several replicas, with the peer URLs of those.
+func (s situation) sharedNames() map[string][]string {
+	bearers, shared := map[string][]string{}, map[string][]string{}
+	for _, r := range s.awaitedUnlessNamed() {
+		bearers[r.Name] = append(bearers[r.Name], r.URL)
+	}
+	for _, m := range s.listed().Members {
+		if len(m.PeerURLs) > 0 && !s.named(m.PeerURLs...) {
+			bearers[m.Name] = append(bearers[m.Name], m.PeerURLs[0])
+		}
+	}
+	for _, name := range s.disk.Seed.GiveUp {
+		if name != "" && len(bearers[name]) > 1 {
+			shared[name] = bearers[name]
+		}
+	}
+	return shared
+}
+
+// unheard returns the read replicas that an accepted disk waits for.
+func (s situation) unheard() []state.ReadReplica {
+	shared := s.sharedNames()
+	return slices.DeleteFunc(s.awaitedUnlessNamed(), func(r state.ReadReplica) bool {
+		return r.Name != "" && s.named(r.Name) && shared[r.Name] == nil
+	})
+}

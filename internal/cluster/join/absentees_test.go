@@ -1,0 +1,50 @@
+package join
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// Promises: restore-3.
+func TestWhomAnAcceptedDiskWaitsFor(t *testing.T) {
+	const founds, shared = "<nil>", "gives up nobody"
+	another := func(name string) trait {
+		return func(s *situation) {
+			s.file.readReplicas = append(s.file.readReplicas, state.ReadReplica{Name: name, URL: urlOf("other")})
+		}
+	}
+	otherClaimed := func(id, index uint64) trait {
+		return func(s *situation) {
+			var other situation
+			claimed(id, index, 7)(&other)
+			maps.Copy(s.claims, map[string]Claim{urlOf("other"): other.claims[urlOf("r")]})
+		}
+	}
+	without := func(words ...string) trait { return told(datadir.Absentees{GiveUp: append(words, "b", "c")}) }
+	behind, ahead := claimed(7, 8, 4), claimed(7, 10, 6)
+	for name, row := range map[string]struct {
+		disk trait
+		want string
+	}{
+		"one is ahead, and one silent":             {both(another("s"), ahead, without()), "has not heard"},
+		"one is ahead, and a member left out":      {ahead, `["b" "c"]`},
+		"one is ahead, and one has forked":         {both(another("s"), ahead, otherClaimed(6, 8), without()), "a rollback has parted"},
+		"one that was given up is ahead":           {both(ahead, without("r")), "has entries that"},
+		"two of one name are silent":               {both(another("r"), without("r")), shared},
+		"one of those has been heard":              {both(another("r"), behind, without("r")), founds},
+		"one of those is given up by its URL":      {both(another("r"), without(urlOf("other"))), "has not heard from 1"},
+		"both are":                                 {both(another("r"), without(urlOf("r"), urlOf("other"))), founds},
+		"one has the name of a voter":              {both(another("b"), behind, without()), shared},
+		"and is given up by its URL":               {both(another("b"), behind, without(urlOf("other"))), founds},
+		"a voter is given up by its URL, not name": {both(behind, told(datadir.Absentees{GiveUp: []string{urlOf("b"), "c"}})), founds},
+	} {
+		if got := decide(among(both(accepted(9), lists("a"), hasReader, row.disk), nil, nil)); !strings.Contains(fmt.Sprint(got.why), row.want) {
+			t.Errorf("%s: got %s (%v), want %s", name, got.step, got.why, row.want)
+		}
+	}
+}
