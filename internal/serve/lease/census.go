@@ -6,6 +6,7 @@ package lease
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/state"
@@ -82,6 +83,9 @@ func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
 }
 
 // census counts the machines, and those of them that were silent at a time. It may count none if too few were.
+//
+// A connection that has not been heard since the silence began, and is not yet due to be, shows nothing. It may be one that a
+// machine had before it reconnected, and that a long lease still names. So each of the other connections cancels one of those.
 func (t *Timers) census(at time.Duration) (silent, all int) {
 	type machine struct{ heard, patience time.Duration }
 	machines := map[uint32]machine{}
@@ -92,12 +96,23 @@ func (t *Timers) census(at time.Duration) (silent, all int) {
 		}
 		machines[one.holder.client] = m
 	}
+	var lastHeard []time.Duration
 	for _, m := range machines {
 		if at-m.heard > m.patience {
-			silent++
+			lastHeard = append(lastHeard, m.heard)
 		}
 	}
-	return silent, len(machines)
+	if len(lastHeard) == 0 {
+		return 0, len(machines)
+	}
+	slices.Sort(lastHeard)
+	began, unknown := lastHeard[len(lastHeard)/2], 0
+	for _, m := range machines {
+		if at-m.heard <= m.patience && m.heard <= began {
+			unknown++
+		}
+	}
+	return len(lastHeard), max(len(machines)-unknown, unknown)
 }
 
 // holdForOutage is for a leader that found leases due at a time. It reports whether they must be held instead.
@@ -127,11 +142,16 @@ func (t *Timers) fleetIsBack(h state.Hold) bool {
 			overdue[client] = overdue[client] || now-one.heard() > one.holder.patience()
 		}
 	}
-	notDue := 0
+	// The census may have left out connections that are not due. They must not stand in for machines that are late.
+	notDue, unaccounted := 0, int(h.Machines)-len(back)
 	for client, late := range overdue {
-		if !late && !back[client] {
+		switch {
+		case back[client]:
+		case late:
+			unaccounted--
+		default:
 			notDue++
 		}
 	}
-	return len(back)+min(notDue, neverSilent) >= enough
+	return len(back)+min(notDue, neverSilent, max(unaccounted, 0)) >= enough
 }

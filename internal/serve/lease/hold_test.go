@@ -1,11 +1,9 @@
 package lease
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -48,15 +46,42 @@ func TestAHoldDoesNotWaitForMachinesThatAreNotDue(t *testing.T) {
 }
 
 // The long leases still name the connections that the machines had before.
+//
+// Promises: access-19.
 func TestAFleetThatHasReconnectedIsHeld(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		f.addLongLeases(fleetSize)
 		f.run(fleetSize, fleetTTL)
 		f.run(0, 2*fleetTTL)
-		var fault error
-		if left := f.leases(); left != 2*fleetSize {
-			fault = fmt.Errorf("%d leases ended", 2*fleetSize-left)
-		}
-		knownbug.Fails(f.t, fault)
+		f.expect(2*fleetSize, true)
 	})
+}
+
+// Promises: access-19.
+func TestMostOfAFleetThatHasReconnectedIsHeldUntilItIsBack(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.addLongLeases(fleetSize)
+		f.run(fleetSize, fleetTTL)
+		f.run(fleetSize*46/100, stragglersTime+4*fleetTTL)
+		f.expect(2*fleetSize, true)
+		f.run(fleetSize, stragglersTime+fleetTTL)
+		f.expect(2*fleetSize, false)
+	})
+}
+
+// Promises: access-19.
+func TestAThirdOfAFleetExpiresBesideLongLeases(t *testing.T) {
+	for name, c := range map[string]struct{ long, left int64 }{
+		"it has reconnected":             {fleetSize, fleetSize * 2 / 3},
+		"the rest have only long leases": {2 * fleetSize, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, func(f *fleet) {
+				f.addLongLeases(c.long)
+				f.run(fleetSize, fleetTTL)
+				f.run(c.left, 2*fleetTTL)
+				f.expect(int(c.long+c.left), false)
+			})
+		})
+	}
 }
