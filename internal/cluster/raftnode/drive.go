@@ -162,6 +162,9 @@ func (n *Node) step(m *raftpb.Message) {
 
 // receive takes a message from a peer.
 func (n *Node) receive(m *raftpb.Message) {
+	if n.deafness.ignores(m) {
+		return
+	}
 	if m.GetTerm() >= n.raft.BasicStatus().GetTerm() {
 		n.lastHeard[m.GetFrom()] = time.Now()
 		// A heartbeat's commit index is never past what this ID acknowledged.
@@ -224,6 +227,7 @@ func (n *Node) publishRoute() {
 		n.termStart = n.Store.LastIndex()
 		n.Barrier.liftTo(n.Barrier.released)
 		clear(n.offers.open)
+		n.unanswered = unanswered{}
 	}
 	if now.Leader != raft.None && now.Term != n.elections.ledTerm {
 		n.elections.ledTerm = now.Term

@@ -44,6 +44,10 @@ type report struct {
 	TimedWait bool
 	// Cold is set while its file is not in memory.
 	Cold bool
+	// Unanswered is how many heartbeats it has sent as the leader since it last heard most voters.
+	Unanswered uint32
+	// BlockedTerm, if not zero, is the term whose leader takes no calls from it.
+	BlockedTerm uint64
 }
 
 func (r report) frame() []byte {
@@ -73,7 +77,7 @@ func (rp *reporter) report() report {
 		Ballot: *n.peers.ownHash.Load(), Origin: n.Store.Origin(), Epoch: n.Store.History().At(status.GetCommit()).ID,
 		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
-		TimedWait: n.UnprovenWait > 0, Cold: own.Cold,
+		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
 	}
 }
 
@@ -100,6 +104,10 @@ func (rp *reporter) hear(from uint64, r report) {
 	})
 	n.prover.hear(from, r)
 	rp.learnCommit(from, r)
+	n.drive(func() {
+		n.deafness.hear(from, r)
+		n.blockage.hear(r)
+	})
 }
 
 // reviewHealth tells the judge what only raft knows.

@@ -58,6 +58,7 @@ func (t *ticker) tickClocks() {
 	alive := func(from, to uint64) *raftpb.Message {
 		return &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &to, Term: new(status.GetTerm())}
 	}
+	n.unanswered.tick(status.RaftState == raft.StateLeader, n.inlets.majorityHeardAt(n.voters))
 	switch {
 	case status.RaftState == raft.StateLeader:
 		for _, id := range n.voters {
@@ -90,6 +91,7 @@ func (t *ticker) upkeep() {
 		n.Succession.handOverIfStalled(status)
 	}
 	n.preference.review(status)
+	n.blockage.review(status)
 	n.transfer.steer(status)
 	t.trim()
 	n.publishRoute()

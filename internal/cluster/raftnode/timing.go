@@ -10,6 +10,14 @@ const (
 	liftTimeout = time.Second
 )
 
+// For blockage.go.
+const (
+	// The way to the leader is tested every blockageInterval, since the calls that fail may all be read replicas'.
+	// While any voter's fail, blockagePause lies between two tests.
+	blockageInterval = 10 * time.Second
+	blockagePause    = 500 * time.Millisecond
+)
+
 // For election.go.
 const (
 	// When the leader is known to be gone, voters stand one after another,

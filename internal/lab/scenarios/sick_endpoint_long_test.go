@@ -24,6 +24,9 @@ func TestShortLeaseOutlivesASickFirstEndpoint(t *testing.T) {
 	mute := func(s *stage, sick, _ *node) {
 		s.SetLinks([]*node{sick}, s.Nodes(), cluster.Link{Cut: cluster.BlackHole})
 	}
+	deaf := func(s *stage, sick, _ *node) {
+		s.SetLinks(s.Nodes(), []*node{sick}, cluster.Link{Cut: cluster.BlackHole})
+	}
 	smallPackets := func(s *stage, sick, _ *node) {
 		s.SetLinks([]*node{sick}, s.Nodes(), cluster.Link{LargestPacket: 1000})
 		s.SetLinks(s.Nodes(), []*node{sick}, cluster.Link{LargestPacket: 1000})
@@ -37,6 +40,7 @@ func TestShortLeaseOutlivesASickFirstEndpoint(t *testing.T) {
 		"cut off alone":                   {leases: 1, fault: func(s *stage, sick, _ *node) { s.Partition(cluster.BlackHole, sick) }},
 		"cut off with the leader":         {leases: 1, fault: func(s *stage, sick, leader *node) { s.Partition(cluster.BlackHole, sick, leader) }},
 		"deposed, and hears its peers":    {leases: 1, leads: true, fault: mute},
+		"a leader that hears nobody":      {leases: 1, leads: true, fault: deaf},
 		"a follower that only hears":      {leases: 1, fault: mute},
 		"small packets, large entries":    {leases: 1, valueBytes: 4000, fault: smallPackets},
 		"small packets, large batches":    {leases: 300, fault: smallPackets},

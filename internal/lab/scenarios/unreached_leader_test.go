@@ -1,0 +1,91 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// Raft alone would take an election timeout to depose it, and its followers another to stand.
+//
+// Promises: lease-3.
+func TestLeaderThatHearsNobodyIsGivenUp(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	s.put(leader, "k", "before")
+	time.Sleep(settling)
+	s.SetLinks(followers, []*node{leader}, cluster.Link{Cut: cluster.BlackHole})
+	s.eventually("the others serve", func() error { _, err := s.tryGet(followers[0], "k", false); return err })
+	if !strings.Contains(followers[0].Log()+followers[1].Log(), "the leader hears no majority") {
+		t.Error("the voters waited for the election timeout")
+	}
+}
+
+// Promises: slow-5.
+func TestAPauseOfAllFollowersCausesNoElection(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	time.Sleep(settling)
+	same := s.sameTerm(leader)
+	for _, n := range followers {
+		n.Pause()
+	}
+	time.Sleep(600 * time.Millisecond)
+	for _, n := range followers {
+		n.Resume()
+	}
+	s.throughout(time.Second, same)
+}
+
+// sameTerm returns a check that the node's term is still the present one.
+func (s *stage) sameTerm(n *node) func() error {
+	term := s.status(n).RaftTerm
+	return func() error {
+		if now := s.status(n).RaftTerm; now != term {
+			return fmt.Errorf("the term went from %d to %d", term, now)
+		}
+		return nil
+	}
+}
+
+// Promises: write-3.
+func TestWriteOutlastsALeaderThatGetsNoLargePackets(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []int{3, 5} {
+		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
+			s := start(t, voters)
+			leader, followers := s.roles()
+			s.put(followers[0], "k", "small")
+			s.SetLinks(followers, []*node{leader}, cluster.Link{LargestPacket: 1200})
+			value := make([]byte, 4000)
+			rand.Read(value)
+			_, err := pb.NewKVClient(followers[0].Conn()).Put(s.within(30*time.Second), &pb.PutRequest{Key: []byte("k"), Value: value})
+			s.must(err)
+		})
+	}
+}
+
+// No voter has a large write to pass on, as when all clients are at read replicas.
+func TestIdleLeaderThatGetsNoLargePacketsHandsOver(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	s.SetLinks(followers, []*node{leader}, cluster.Link{LargestPacket: 1200})
+	s.awaitLog(leader, "most voters' calls do not arrive")
+}
+
+func TestLeaderStaysIfNoVoterGetsLargePackets(t *testing.T) {
+	s := start(t, 3)
+	leader, _ := s.roles()
+	time.Sleep(settling)
+	same := s.sameTerm(leader)
+	s.SetLinks(s.Nodes(), s.Nodes(), cluster.Link{LargestPacket: 8000})
+	s.throughout(15*time.Second, same)
+}
