@@ -27,6 +27,8 @@ const (
 const (
 	// connectLimit gives up on a lost SYN about when the kernel would resend it.
 	connectLimit = time.Second
+	// knockGap lies between two SYNs to a host that says nothing, besides two round trips.
+	knockGap = 250 * time.Millisecond
 	// headStart is how long one way to a peer has before the next is tried too, besides its round trips.
 	headStart = 100 * time.Millisecond
 	// dialTrips are those of TCP, TLS and the hello.

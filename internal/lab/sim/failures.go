@@ -38,7 +38,6 @@ var fleetFailures = []torture.Fault{
 
 func failure(name string, tell func(scene)) torture.Fault {
 	return torture.Fault{Name: name, VotersOnly: true, Alone: true, Run: story(func(s scene) {
-		time.Sleep(3 * synResend) // a dial that the last fault has swallowed twice is still waiting to be sent again
 		s.awaitProven(s.voters()...)
 		s.requireAllServe()
 		tell(s)
