@@ -71,7 +71,7 @@ func (f *fetcher) fetchFrom(ctx context.Context, donor peer.Address, needs uint6
 	n := f.node
 	n.Health.SetDonor(donor.Member)
 	defer n.Health.SetDonor(raft.None)
-	ctx, stop := health.WatchDonor(ctx, n.Store.Receiver.Progress, func() bool { return n.Health.HasBetterThan(donor.Member) })
+	ctx, stop := n.Health.WatchDonor(ctx, n.Store.Receiver.Progress, donor.Member)
 	defer stop()
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
 	if way, _ := n.Routes.Get(); errors.Is(err, epoch.ErrForked) && donor.Member == way.Leader { // a follower may be the one that has forked
