@@ -5,6 +5,7 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -111,7 +112,8 @@ func TestLoginPassesALongWriteThatAnUpgradedLeaderInherits(t *testing.T) {
 	knownbug.FailsAtTimes(t, fault)
 }
 
-func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testing.T) {
+// startOldExpiry returns once a leader of the third release is applying the expiry of a huge lease.
+func startOldExpiry(t *testing.T) (s *stage, upgraded *node) {
 	s, upgraded, old, _ := startHalfUpgraded(t)
 	s.lead(old)
 	s.grant(old, bystanderLease, 600)
@@ -131,6 +133,30 @@ func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testi
 		}
 		return errors.New("not yet")
 	})
+	return s, upgraded
+}
+
+func TestOtherLeaseOnAStreamThatKeepsItsOrderPassesAnExpiryUnderALeaderOfTheThirdRelease(t *testing.T) {
+	s, upgraded := startOldExpiry(t)
+	stream, err := pb.NewLeaseClient(upgraded.Conn()).LeaseKeepAlive(s.within(3 * patience))
+	s.must(err)
+	began := time.Now()
+	for _, id := range []int64{crowdLease, bystanderLease} {
+		s.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+	}
+	for range 2 {
+		_, err := stream.Recv()
+		s.must(err)
+	}
+	var fault error
+	if took := time.Since(began); took > 500*time.Millisecond {
+		fault = fmt.Errorf("the other lease's answer waited for %v", took)
+	}
+	knownbug.FailsAtTimes(t, fault)
+}
+
+func TestGoClientsOtherLeasePassesAnExpiryUnderALeaderOfTheThirdRelease(t *testing.T) {
+	s, upgraded := startOldExpiry(t)
 	ctx := metadata.AppendToOutgoingContext(s.within(3*patience), rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
 	stream, err := pb.NewLeaseClient(upgraded.Conn()).LeaseKeepAlive(ctx)
 	s.must(err)
