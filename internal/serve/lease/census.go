@@ -5,6 +5,7 @@ package lease
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,7 +24,19 @@ type holder struct {
 	ttl    uint16 // seconds
 	// back is set if the lease has been renewed during the present hold.
 	back bool
+	away absence
 }
+
+// An absence says whether an automatic hold has ended before a lease was renewed.
+type absence uint8
+
+const (
+	present absence = iota
+	missing         // it was silent when the hold began
+	excused         // it was not due then
+)
+
+func (h holder) counts() bool { return h.client != 0 && h.away == present }
 
 // heard returns when the lease was last renewed. It follows the deadline, which a loan may have moved.
 func (t timer) heard() time.Duration {
@@ -51,10 +64,18 @@ func (t *Timers) holderAfter(change state.LeaseChange, now time.Duration, renewe
 // closeRoll follows each start and end of a hold, and needs t.mu. A machine that was not back when
 // a hold ran out starts no other until it has renewed again. After an operator's release, none does.
 func (t *Timers) closeRoll() {
+	now := t.clock.now() // it stands still during a hold
 	for i := range t.running.timers {
 		h := &t.running.timers[i].holder
-		if !t.hold.Held() && (!h.back || !t.hold.Automatic()) {
+		switch {
+		case t.hold.Held():
+		case !t.hold.Automatic():
 			h.client = 0
+		case h.back:
+		case now-t.running.timers[i].heard() > h.patience():
+			h.away = missing
+		default:
+			h.away = excused
 		}
 		h.back = false
 	}
@@ -66,7 +87,7 @@ func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, one := range t.running.timers {
-		if one.holder.client != 0 && matches(one) {
+		if one.holder.counts() && matches(one) {
 			least--
 		}
 	}
@@ -75,7 +96,7 @@ func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
 	}
 	counted = make([]timer, 0, len(t.running.timers))
 	for _, one := range t.running.timers {
-		if one.holder.client != 0 {
+		if one.holder.counts() {
 			counted = append(counted, one)
 		}
 	}
@@ -122,10 +143,35 @@ func (t *Timers) holdForOutage(ctx context.Context, at time.Duration) (bool, err
 	}
 	last, _ := t.Hold()
 	silent, all := t.census(at)
-	if silent < leastSilent || 2*silent <= all {
-		return false, nil
+	if silent >= leastSilent && 2*silent > all {
+		return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, t.opts.AutoHold, silent, all))
 	}
-	return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, t.opts.AutoHold, silent, all))
+	if away, before, unused := t.stillAway(at); away > before/absentShare {
+		return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, unused, away, before))
+	}
+	return false, nil
+}
+
+// stillAway follows an automatic hold that has ended early, in which machines may have passed for back only because they were not due.
+// It counts those that are silent and that no new one has replaced, and all from before the hold. It also returns what would be left of that.
+func (t *Timers) stillAway(at time.Duration) (away, before int, unused time.Duration) {
+	t.mu.Lock()
+	last := t.hold
+	var timers []timer
+	isAway := func(one timer) bool { return one.holder.away != present && at-one.heard() > one.holder.patience() }
+	if unused = time.Until(last.limit); unused >= time.Second && last.Automatic() && slices.ContainsFunc(t.running.timers, isAway) {
+		timers = slices.Clone(t.running.timers)
+	}
+	t.mu.Unlock()
+	machines := [...]map[uint32]bool{present: {}, missing: {}, excused: {}}
+	for _, one := range timers {
+		if h := one.holder; h.client != 0 && (h.away == present || isAway(one)) {
+			machines[h.away][h.client] = true
+		}
+	}
+	maps.DeleteFunc(machines[excused], func(client uint32, _ bool) bool { return machines[missing][client] || machines[present][client] })
+	before = max(int(last.Machines), int(last.Silent)+len(machines[excused]))
+	return min(len(machines[missing])+len(machines[excused]), before-len(machines[present])), before, unused
 }
 
 // fleetIsBack reports whether nearly all the machines from before an automatic hold have renewed during it, or are not yet due to.

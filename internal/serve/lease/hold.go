@@ -12,7 +12,9 @@ import (
 type hold struct {
 	state.Hold
 	began, ends time.Time
-	log         *slog.Logger
+	// limit is when the last hold was to end, as it began.
+	limit time.Time
+	log   *slog.Logger
 }
 
 // observe takes the hold as the applier or the file has it, unless a later one is known.
@@ -34,7 +36,9 @@ func (h *hold) observe(next state.Hold) {
 	case h.Held():
 		h.log.Info("the hold on leases has ended, and they age again")
 	}
-	h.Hold, h.began, h.ends = next, time.Now(), ends
+	if h.Hold, h.began, h.ends = next, time.Now(), ends; next.Held() {
+		h.limit = ends
+	}
 }
 
 func (h *hold) remaining() time.Duration { return max(time.Until(h.ends), 0) }

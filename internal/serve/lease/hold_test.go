@@ -85,3 +85,33 @@ func TestAThirdOfAFleetExpiresBesideLongLeases(t *testing.T) {
 		})
 	}
 }
+
+// Promises: access-19.
+func TestAHoldGoesOnIfMachinesThatWereNotDueStayAway(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		const away, ttl = fleetSize / 4, 4 * time.Minute
+		for id := int64(fleetSize + 1); id <= fleetSize+away; id++ {
+			f.grant(id, int64(ttl/time.Second))
+			f.apply(state.KeepAlives([]state.KeepAlive{{ID: id, Client: uint32(id)}}))
+		}
+		f.run(fleetSize, f.period)
+		f.run(0, fleetTTL)
+		f.expect(fleetSize+away, true)
+		f.run(fleetSize, autoHold-fleetTTL)
+		f.expect(fleetSize+away, true)
+		if hold, _ := f.timers.Hold(); hold.Changed > 3 {
+			f.t.Errorf("the hold has ended more than once: %+v", hold)
+		}
+		f.run(fleetSize, 2*fleetTTL)
+		f.expect(fleetSize, false)
+	})
+}
+
+func TestAHoldEndsEarlyForAFleetThatReturnsWithNewLeases(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.fallSilent()
+		f.addLongLeases(fleetSize)
+		f.run(0, stragglersTime+2*fleetTTL)
+		f.expect(fleetSize, false)
+	})
+}
