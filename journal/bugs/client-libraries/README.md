@@ -17,3 +17,4 @@
 | [older-go-client-hears-an-event-twice](older-go-client-hears-an-event-twice.md) | Each clean stop had older Go clients hear the last event twice | fixed |
 | [password-change-silences-others-behind-grpc-proxy](password-change-silences-others-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, one user's new password silenced other users' watches | fixed |
 | [retried-lock-waiter-keeps-its-key](retried-lock-waiter-keeps-its-key.md) | A waiter that asked again and then gave up kept its key | fixed |
+| [dark-endpoint-costs-leases](dark-endpoint-costs-leases.md) | A dark endpoint costs a Go client with no pings its leases | open |

@@ -23,3 +23,5 @@
 | [waiting-replica-takes-itself-for-cut-off](waiting-replica-takes-itself-for-cut-off.md) | A replica that was only waiting took itself for cut off | fixed |
 | [hold-learnt-late](hold-learnt-late.md) | A lagging voter spent held time, or kept too much | fixed |
 | [hold-waited-for-long-leases](hold-waited-for-long-leases.md) | Machines that were not due counted as absent | fixed |
+| [hold-missed-a-fleet-that-reconnected](hold-missed-a-fleet-that-reconnected.md) | The automatic hold missed a fleet that had reconnected | fixed |
+| [hold-ended-without-machines-that-were-not-due](hold-ended-without-machines-that-were-not-due.md) | An automatic hold ended with much of the fleet still out | fixed |

@@ -40,3 +40,4 @@
 | [run-of-long-writes-puts-off-expiries](run-of-long-writes-puts-off-expiries.md) | A run of long writes put every expiry off | fixed |
 | [steps-crowd-out-keepalives](steps-crowd-out-keepalives.md) | On a starved leader, steps took the applier from keep-alives | replaced |
 | [stranger-txn-takes-a-core-for-long](stranger-txn-takes-a-core-for-long.md) | One transaction with no login kept a core busy for over half a minute | fixed |
+| [ordered-stream-waits-during-an-upgrade](ordered-stream-waits-during-an-upgrade.md) | During an upgrade, a stream that keeps its order waits behind a huge expiry | open |

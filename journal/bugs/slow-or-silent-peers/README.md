@@ -18,3 +18,7 @@
 | [slow-candidate-holds-up-the-election](slow-candidate-holds-up-the-election.md) | A candidate with a slow disk held up the election | fixed |
 | [silence-made-a-gap](silence-made-a-gap.md) | An archive took silence for trimmed logs | fixed |
 | [archive-never-asked-the-leader](archive-never-asked-the-leader.md) | An archive never asked the leader for missed entries | fixed |
+| [leader-that-hears-nobody](leader-that-hears-nobody.md) | A leader that heard nobody cost short leases | fixed |
+| [leader-that-gets-no-large-packets](leader-that-gets-no-large-packets.md) | A leader that got no large packets kept the lead | fixed |
+| [dial-outlasts-a-black-hole](dial-outlasts-a-black-hole.md) | Writes waited behind a dial that began in a black hole | fixed |
+| [fetch-waits-for-a-hung-leader](fetch-waits-for-a-hung-leader.md) | A follower waited 2 s for a file from a leader that was known to hang | fixed |
