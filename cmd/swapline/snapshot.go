@@ -70,6 +70,7 @@ type snapshotRestoreCommand struct {
 	BumpRevision  uint64  `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool    `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 	AheadOfClock  bool    `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
+	HoldLeases    bool    `help:"Let no lease expire until swapline leases release. For a copy that is served to be read."`
 
 	StoreID state.StoreID `placeholder:"ID" help:"Make the data another store's, under this ID (default: the ID in the backup)."`
 }
@@ -84,7 +85,7 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 	}
 	opts := backup.Options{
 		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone, Founders: founders, Store: c.StoreID,
-		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision, LastStateOf: c.LastStateOf,
+		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision, LastStateOf: c.LastStateOf, HoldLeases: c.HoldLeases,
 	}
 	if c.isArchive() || c.Until != nil {
 		return c.restoreArchive(ctx, dataDir, opts)

@@ -129,3 +129,11 @@ func (u *update) changeHold(body []byte) error {
 	u.effects.Hold = &next
 	return nil
 }
+
+// HoldFromTheStart has a restored file hold its leases until an operator releases them.
+func HoldFromTheStart(b *backend.Batch) error {
+	const century = 100 * 365 * 24 * time.Hour
+	last, err := LeaseHold(b)
+	b.Put(schema.MetaBucket, leaseHoldKey, Hold{Changed: last.Changed + 1, Left: century}.append(nil))
+	return err
+}

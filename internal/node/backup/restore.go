@@ -35,6 +35,8 @@ type Options struct {
 	AheadOfClock bool
 	// KeepRevision is for a file that has every write that a client has seen.
 	KeepRevision bool
+	// HoldLeases is for a copy that is served to be read, where no client renews a lease.
+	HoldLeases bool
 	// Founders maps each voter's name to its peer URLs. If it is empty, the
 	// flags of `swapline serve` say.
 	Founders map[string][]string
@@ -197,6 +199,12 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	}
 	if err := bump(h, opts.BumpRevision); err != nil {
 		return err
+	}
+	if opts.HoldLeases {
+		b := h.BeginLarge(ctx)
+		if err := cmp.Or(state.HoldFromTheStart(b), b.Commit()); err != nil {
+			return err
+		}
 	}
 	return h.Flush(ctx)
 }
