@@ -28,6 +28,8 @@ type accountCopier struct {
 	*mirror
 	// seenStamp is one that etcd's users and roles have had.
 	seenStamp atomic.Uint64
+	// copiedAfter counts those of [etcd.Cluster.Doubts] that a snapshot has followed.
+	copiedAfter atomic.Int64
 	// mu is held while the mirror's are read and changed.
 	mu sync.Mutex
 	// deleted has the stamp at which each user went, of those that a snapshot under way may still have.
@@ -75,18 +77,29 @@ func (a *accountCopier) awaitCopy(ctx context.Context, withPasswords bool) error
 
 // copyPasswords does not wait for copyPermissions, which gets nowhere while users or roles keep changing.
 func (a *accountCopier) copyPasswords(ctx context.Context) error {
-	if r := a.record.Load(); r.Passwords >= max(r.Rights, a.seenStamp.Load()) {
+	if r := a.record.Load(); r.Passwords >= max(r.Rights, a.seenStamp.Load()) && !a.inDoubt() {
 		return nil
 	}
-	return a.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return a.storeAccountsOf(ctx, s) })
+	doubts := a.etcd.Doubts()
+	return a.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return a.storeAccountsOf(ctx, s, doubts) })
 }
 
-func (a *accountCopier) storeAccountsOf(ctx context.Context, s backup.EtcdSnapshot) error {
+// inDoubt reports whether etcd may have been restored, and have come to the same stamp with other users or roles.
+func (a *accountCopier) inDoubt() bool {
+	return a.copiedAfter.Load() < a.etcd.Doubts() && a.record.Load().Rights > etcd.StampOf(auth.Accounts{Revision: 1})
+}
+
+// storeAccountsOf takes a snapshot that was asked for after so many doubts.
+func (a *accountCopier) storeAccountsOf(ctx context.Context, s backup.EtcdSnapshot, doubts int64) error {
 	theirs, err := s.Accounts()
 	if err != nil {
 		return err
 	}
-	return a.storeAccounts(ctx, theirs, true)
+	if err := a.storeAccounts(ctx, theirs, true); err != nil {
+		return err
+	}
+	a.copiedAfter.Store(doubts)
+	return nil
 }
 
 // storeAccounts gives the mirror etcd's users and roles, unless it has newer ones. They are whole if they come from a snapshot.

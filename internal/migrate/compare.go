@@ -18,6 +18,8 @@ import (
 // pageBytes is how much of the keys is compared at a time.
 const pageBytes = 1 << 20
 
+var errStoresDiffer = errors.New("the stores differ")
+
 // Compared counts what was found to be the same in both stores.
 type Compared struct{ Keys, Leases, Users, Roles int }
 
@@ -71,8 +73,8 @@ func (cm *comparer) comparePage(ctx context.Context, from []byte) (keys int, nex
 	theirs, err := etcd.Call[*pb.RangeResponse](ctx, cm.etcd, request)
 	for i := 0; err == nil && i < max(len(own.Kvs), len(theirs.Kvs)); i++ {
 		if i >= min(len(own.Kvs), len(theirs.Kvs)) || !proto.Equal(own.Kvs[i], theirs.Kvs[i]) {
-			err = fmt.Errorf("the stores differ at revision %d: etcd has %s, and this cluster has %s. Check etcd with `etcdctl endpoint hashkv --cluster`, and begin again with empty replicas",
-				piece.Revision, describe(theirs.Kvs[i:]), describe(own.Kvs[i:]))
+			err = fmt.Errorf("%w at revision %d: etcd has %s, and this cluster has %s. Check etcd with `etcdctl endpoint hashkv --cluster`, and begin again with empty replicas",
+				errStoresDiffer, piece.Revision, describe(theirs.Kvs[i:]), describe(own.Kvs[i:]))
 		}
 	}
 	return len(own.Kvs), next, err
@@ -100,6 +102,11 @@ func describe(kvs []*mvccpb.KeyValue) string {
 }
 
 func (cm *comparer) compareAccounts(ctx context.Context) (users, roles int, _ error) {
+	for cm.accounts.inDoubt() {
+		if !wait.Sleep(ctx, retryPause) {
+			return 0, 0, errAccountsBehind
+		}
+	}
 	theirs, err := cm.etcd.Rights(ctx)
 	if err != nil {
 		return 0, 0, err

@@ -24,6 +24,7 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	if k.progress.sawRevision(revision); err != nil {
 		return err
 	}
+	doubts := k.etcd.Doubts()
 	later, err := k.beginSpool(ctx, revision+1)
 	if err != nil {
 		return err
@@ -33,7 +34,7 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 		if err := k.vetSnapshot(ctx, s); err != nil {
 			return err
 		}
-		if err := k.accounts.storeAccountsOf(ctx, s); err != nil { // first, since they protect the keys
+		if err := k.accounts.storeAccountsOf(ctx, s, doubts); err != nil { // first, since they protect the keys
 			return err
 		}
 		if err := k.copyCompacted(ctx, s); err != nil {
@@ -49,6 +50,7 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	if err := k.copyHistory(ctx, later.replay); err != nil {
 		return err
 	}
+	k.cleared.Store(doubts)
 	k.opts.Logger.Info("copied a snapshot of etcd, and following it", "revision", k.mark().Revision)
 	return k.update(ctx, func(r *state.Migration) error { r.Phase = state.Following; return nil })
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -79,6 +80,10 @@ func (c *cutter) requireAlarms(ctx context.Context, id uint64, fence []pb.AlarmT
 // cut takes over, or leaves all as it was. It returns for how long writes were held. It needs c.mu.
 func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ error) {
 	fence := c.etcd.Fence(ctx)
+	if len(fence) > 1 && c.opts.Store.Version() < compat.Fifth {
+		return 0, errors.New("this etcd 3.5 may be near its quota, and so needs a fence that earlier releases of Swapline cannot lift: " +
+			"finish the upgrade to cluster version 5, or have every member of etcd up, serving /metrics, and with a higher --quota-backend-bytes")
+	}
 	c.leases.mu.Lock()
 	defer c.leases.mu.Unlock()
 	if _, err := c.leases.copyLeases(ctx, false); err != nil { // so that few are left, and few changes
@@ -201,12 +206,21 @@ func (c *cutter) liftFences(ctx context.Context) error {
 	if r.Phase == state.Cutting || r.Phase == state.Migrated {
 		failed--
 	}
-	alarms, err := c.etcd.Alarms(ctx)
-	for _, alarm := range alarms {
-		if id := alarm.MemberID; err == nil && id > c.fenceID(0) && id <= c.fenceID(failed) {
-			c.opts.Logger.Warn("lifting etcd's fence, since its cut has failed")
-			err = c.etcd.Disarm(ctx, alarm)
+	for {
+		alarms, err := c.etcd.Alarms(ctx) // anew after each, since the rest of a fence may come late
+		if err != nil {
+			return err
+		}
+		alarms = slices.DeleteFunc(alarms, func(a *pb.AlarmMember) bool { return a.MemberID <= c.fenceID(0) || a.MemberID > c.fenceID(failed) })
+		if len(alarms) == 0 {
+			c.lifted.Store(failed)
+			return nil
+		}
+		// CORRUPT goes first. Under the other alone, every member obeys the revocations that etcd makes by itself.
+		first := max(slices.IndexFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_CORRUPT }), 0)
+		c.opts.Logger.Warn("lifting etcd's fence, since its cut has failed")
+		if err := c.etcd.Disarm(ctx, alarms[first]); err != nil {
+			return err
 		}
 	}
-	return err
 }

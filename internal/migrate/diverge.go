@@ -4,6 +4,7 @@ package migrate
 // So each member must show that it has what the mirror has, whenever it has been out of touch, and so must each snapshot.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -27,61 +28,85 @@ func (m *mirror) vet(ctx context.Context, requireHistory func(context.Context, e
 	if m.diverged() {
 		return ErrDiverged
 	}
-	own, err := m.history()
+	own, err := m.history(ctx)
 	if err != nil {
 		return err
 	}
 	return m.noteDivergence(ctx, requireHistory(ctx, own))
 }
 
-// history has the first change of each of the mirror's last revisions.
-func (m *mirror) history() (etcd.History, error) {
+// history has, for each of the mirror's last revisions, the key that it changed first, as it left that.
+func (m *mirror) history(ctx context.Context) (etcd.History, error) {
 	view := m.pin()
 	defer view.Release()
 	mark := view.Mark()
 	h := etcd.History{Revision: mark.Revision, Stamp: m.record.Load().Rights}
 	for revision := mark.Revision; revision > max(mark.Revision-comparedRevisions, mark.Floor); revision-- {
 		err := state.History(view, revision, revision+1, func(e state.Event) bool {
-			h.Changes = append(h.Changes, proto.CloneOf(e.Kv))
+			h.Changes = append(h.Changes, &mvccpb.KeyValue{Key: bytes.Clone(e.Kv.Key), ModRevision: revision})
 			return false
 		})
 		if err != nil {
 			return h, err
 		}
 	}
+	for i, deletion := range h.Changes {
+		left, err := keyAt(ctx, view, deletion.Key, deletion.ModRevision)
+		if err != nil {
+			return h, err
+		}
+		h.Changes[i] = cmp.Or(left, deletion)
+	}
 	return h, nil
 }
 
-// vetSnapshot compares the last changes that a snapshot has of the mirror's revisions. It can tell where etcd has compacted them all.
-func (m *mirror) vetSnapshot(ctx context.Context, s backup.EtcdSnapshot) (err error) {
+// keyAt returns nil if the mirror had no such key at that revision.
+func keyAt(ctx context.Context, view *backend.View, key []byte, revision int64) (*mvccpb.KeyValue, error) {
+	reply, err := state.Query(ctx, view, state.Server, &pb.RangeRequest{Key: key, Revision: revision})
+	if err != nil || len(reply.(*pb.RangeResponse).Kvs) == 0 {
+		return nil, err
+	}
+	return proto.CloneOf(reply.(*pb.RangeResponse).Kvs[0]), nil
+}
+
+// vetSnapshot compares all that a snapshot has of the mirror's revisions. It can tell where etcd has compacted them too.
+func (m *mirror) vetSnapshot(ctx context.Context, s backup.EtcdSnapshot) error {
 	view := m.pin()
-	last := view.Mark().Revision
-	for compared, span := 0, int64(comparedRevisions); err == nil && last > 1 && compared < comparedRevisions; last, span = last-span, 2*span {
-		err = s.Changes(state.Position{Revision: max(last-span, 0) + 1}, last, func(c state.Change) error {
-			if c.Version == 0 {
-				return nil
+	shown := view.Mark().Revision
+	err := requirePuts(ctx, view, s)
+	if err == nil && s.Floor() <= shown { // or a missing key may have been deleted since
+		err = state.EachMirrored(view, func(_ []byte, last state.Position) error {
+			if last.Revision <= shown && !s.HasPut(last) {
+				return otherRevision(last.Revision)
 			}
-			compared++
-			return requirePut(ctx, view, c.KeyValue)
+			return ctx.Err()
 		})
 	}
 	view.Release()
 	return m.noteDivergence(ctx, err)
 }
 
-// requirePut fails if the mirror has not had a put at one of its revisions.
-func requirePut(ctx context.Context, view *backend.View, put *mvccpb.KeyValue) error {
-	at := max(put.ModRevision, view.Mark().Floor)
-	reply, err := state.Query(ctx, view, state.Server, &pb.RangeRequest{Key: put.Key, Revision: at})
-	if err != nil {
-		return err
+// requirePuts fails if a snapshot has a key, at the mirror's revision, that the mirror has otherwise or not at all.
+func requirePuts(ctx context.Context, view *backend.View, s backup.EtcdSnapshot) error {
+	shown, differing := view.Mark().Revision, map[string]int64{} // unless a later change mends that
+	err := s.Changes(state.Position{}, shown, func(c state.Change) error {
+		if delete(differing, string(c.Key)); c.Version == 0 {
+			return nil
+		}
+		own, err := keyAt(ctx, view, c.Key, shown)
+		if !proto.Equal(own, c.KeyValue) {
+			differing[string(c.Key)] = c.ModRevision
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	for _, revision := range differing {
+		return cmp.Or(err, otherRevision(revision))
 	}
-	own := reply.(*pb.RangeResponse).Kvs
-	replaced := at > put.ModRevision && (len(own) == 0 || own[0].ModRevision > put.ModRevision)
-	if replaced || len(own) == 1 && proto.Equal(own[0], put) {
-		return nil
-	}
-	return fmt.Errorf("%w: its revision %d is another", etcd.ErrGoneBack, put.ModRevision)
+	return err
+}
+
+func otherRevision(revision int64) error {
+	return fmt.Errorf("%w: its revision %d is another", etcd.ErrGoneBack, revision)
 }
 
 // noteDivergence ends the migration if an error says that etcd has gone back. It returns the error.

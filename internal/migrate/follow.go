@@ -58,6 +58,9 @@ func (k *keyCopier) storeWhole(ctx context.Context, changes []state.Change) erro
 	if len(changes) == 0 {
 		return nil
 	}
+	if err := k.awaitCertainty(ctx); err != nil {
+		return err
+	}
 	return k.store(ctx, changes, changes[len(changes)-1].ModRevision)
 }
 

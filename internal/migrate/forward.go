@@ -88,6 +88,9 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 		if p.mayLockOut(request) {
 			return nil, errLockOut
 		}
+		if err := p.awaitCertainty(ctx); err != nil {
+			return nil, unavailable(err)
+		}
 		reply, err := p.call(ctx, request)
 		switch {
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
@@ -98,13 +101,13 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 	}
 }
 
-// call answers for the fence once a cut has begun, which can thus wait for the calls under way.
+// call answers for the fence once a cut has begun, which can thus wait for the calls under way, and until all of the fence is lifted.
 func (p *proxy) call(ctx context.Context, request proto.Message) (etcd.Reply, error) {
 	if !p.writing.TryAcquire(1) {
 		return nil, rpctypes.ErrGRPCCorrupt
 	}
 	defer p.writing.Release(1)
-	if p.record.Load().Phase != state.Following {
+	if r := p.record.Load(); r.Phase != state.Following || p.lifted.Load() < r.Cuts {
 		return nil, rpctypes.ErrGRPCCorrupt
 	}
 	return etcd.Call[etcd.Reply](ctx, p.etcd, request)

@@ -1,5 +1,5 @@
 // Package migrate has a new cluster follow a running etcd, and then take over from it.
-// The leader does all the work, and is the only replica that calls etcd, unless it cannot.
+// The leader does all the work, and is the only replica that calls etcd, unless it cannot. The other voters read its metrics.
 //
 // Invariants:
 //
@@ -58,11 +58,13 @@ type Migration struct {
 	keys     *keyCopier
 	leases   *leaseCopier
 	accounts *accountCopier
+	// confirm returns nil once the leader has found the mirror to have all that etcd has.
+	confirm func(context.Context) error
 }
 
 // New returns a Migration, which needs Observe before anything else.
-func New(opts Options) (_ *Migration, err error) {
-	m := &mirror{opts: opts, writing: semaphore.NewWeighted(allWrites)}
+func New(opts Options, confirm func(context.Context) error) (_ *Migration, err error) {
+	m := &mirror{opts: opts, writing: semaphore.NewWeighted(allWrites), doubted: wait.NewSignal()}
 	m.progress.logger = opts.Logger
 	if m.etcd, err = etcd.Open(opts.Source, m.accept, m.vet); m.configured() {
 		m.declareMetrics()
@@ -70,15 +72,19 @@ func New(opts Options) (_ *Migration, err error) {
 	leases, accounts := &leaseCopier{mirror: m}, &accountCopier{mirror: m, deleted: map[string]uint64{}}
 	return &Migration{
 		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{mirror: m, accounts: accounts},
-		cutter: &cutter{mirror: m, leases: leases, comparer: &comparer{m, leases, accounts}},
+		cutter: &cutter{mirror: m, leases: leases, comparer: &comparer{m, leases, accounts}}, confirm: confirm,
 	}, err
 }
 
 // Run does the leader's work whenever this replica leads, until the cut or the end of ctx.
 func (m *Migration) Run(ctx context.Context) {
 	defer m.etcd.Close()
+	var trusting sync.WaitGroup
+	defer trusting.Wait()
 	if m.opts.Voter && !m.configured() {
 		m.requireCut(ctx)
+	} else if m.opts.Voter {
+		trusting.Go(func() { m.tendTrust(ctx, m.confirm) })
 	}
 	for m.configured() && m.Active() && !m.diverged() && ctx.Err() == nil {
 		term, leading, cancel := m.inTerm(ctx)
@@ -114,6 +120,7 @@ func (m *Migration) lead(ctx context.Context) {
 		}
 	}
 	tasks.Go(func() { m.keys.follow(ctx) })
+	tasks.Go(func() { m.comparer.tendDoubts(ctx) })
 	for name, look := range map[string]func(context.Context) error{
 		"copying leases": m.leases.tendLeases, "copying users and roles": m.accounts.copyPermissions, "copying passwords": m.accounts.copyPasswords,
 		"copying compactions": m.copyFloor, "lifting the fence of a failed cut": m.tendFences,

@@ -19,6 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A mirror is this cluster's copy of etcd, and the record of how far that has got. Every part of a migration works on it.
@@ -32,6 +33,11 @@ type mirror struct {
 	recording sync.Mutex
 	// writing has one of allWrites taken for each request of a client that is at etcd.
 	writing *semaphore.Weighted
+	// lifted counts the cuts of whose fences this replica has seen that no part is left.
+	lifted atomic.Uint32
+	// cleared counts those of [etcd.Cluster.Doubts] that a comparison has followed, and doubted asks for one.
+	cleared atomic.Int64
+	doubted wait.Signal
 }
 
 const allWrites = math.MaxInt32
@@ -173,6 +179,9 @@ func (m *mirror) catchUp(ctx context.Context) error {
 // awaitRevision returns a mark at which the mirror has one of etcd's revisions.
 func (m *mirror) awaitRevision(ctx context.Context, revision int64) (backend.Mark, error) {
 	m.progress.sawRevision(revision)
+	if err := m.awaitCertainty(ctx); err != nil {
+		return m.mark(), err
+	}
 	for {
 		mark := m.mark()
 		if mark.Revision >= revision {

@@ -36,12 +36,13 @@ type Router struct {
 }
 
 // NewRouter returns why the replica must not start with its settings, if it must not.
-func NewRouter(o RouterOptions) (*Router, error) {
-	local, err := New(o.Options)
+func NewRouter(o RouterOptions) (_ *Router, err error) {
+	r := &Router{opts: o}
+	r.local, err = New(o.Options, func(ctx context.Context) error { _, err := r.askIndex(ctx); return err })
 	if err != nil {
 		return nil, err
 	}
-	return &Router{o, local}, local.Observe()
+	return r, r.local.Observe()
 }
 
 // Local returns this replica's Migration, which the caller runs and shows each change of the state.

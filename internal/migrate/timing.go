@@ -14,6 +14,13 @@ const (
 	quietTime = 2 * time.Second
 )
 
+// For doubt.go.
+const (
+	// doubtPause lies between two looks at whether a comparison has ended, and trustPause between two at etcd's processes.
+	doubtPause = 10 * time.Millisecond
+	trustPause = 10 * time.Second
+)
+
 // For follow.go.
 const (
 	// copyPause keeps a copy that cannot succeed from fetching one snapshot after another. It doubles up to longestCopyPause.

@@ -33,6 +33,8 @@ type interceptor struct {
 	life context.Context
 	// afterSnapshot is called when etcd has sent one, before its caller learns that it is whole.
 	afterSnapshot atomic.Pointer[func()]
+	// alter changes each reply.
+	alter atomic.Pointer[func([]byte) []byte]
 
 	mu    sync.Mutex
 	traps []*trap
@@ -109,6 +111,9 @@ func (i *interceptor) pass(_ any, caller grpc.ServerStream) error {
 	}()
 	for reply := new(emptypb.Empty); err == nil; {
 		if err = etcd.RecvMsg(reply); err == nil {
+			if alter := i.alter.Load(); alter != nil {
+				reply.ProtoReflect().SetUnknown((*alter)(reply.ProtoReflect().GetUnknown()))
+			}
 			err = caller.SendMsg(reply)
 		}
 	}

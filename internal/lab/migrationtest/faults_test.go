@@ -3,6 +3,7 @@
 package migrationtest
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,7 +23,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/history"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/migrate"
 )
@@ -263,46 +263,16 @@ func TestAuthenticationThatCannotBeCopiedLetsNobodyThrough(t *testing.T) {
 	}
 }
 
-// newMoveFromARestoredEtcd has an etcd that has kept its ID, and used its revisions again. Only "key" differs, and not its last changes.
-func newMoveFromARestoredEtcd(t *testing.T) *move {
-	m := newMove(t, cluster.Options{Size: 1})
-	write := func(value string) {
-		old := m.client(m.etcd)
-		m.ok(old.Put(m.ctx, "key", value))
-		for range 40 {
-			m.ok(old.Put(m.ctx, "same", ""))
-		}
-	}
-	write("one")
-	m.follow(1)
-	m.ours.KillAll()
-	m.check(m.etcd.Node(0).Wipe())
-	m.check(m.etcd.StartAll())
-	write("two")
-	m.check(m.ours.StartAll())
-	return m
-}
-
-func TestAMirrorNoticesARestoredEtcdWhoseLastChangesAreTheSame(t *testing.T) {
-	m := newMoveFromARestoredEtcd(t)
-	var fault error
-	m.soon(func(ctx context.Context) error {
-		read, err := pb.NewKVClient(m.ours.Node(0).Conn()).Range(ctx, &pb.RangeRequest{Key: []byte("key")})
-		if err != nil {
-			return m.run(true, "etcd has gone back", "status")
-		}
-		if len(read.Kvs) != 1 || string(read.Kvs[0].Value) != "two" {
-			fault = fmt.Errorf("a linearizable read gave %v", read.Kvs)
-		}
-		return nil
-	})
-	knownbug.Fails(t, fault)
-}
-
 // Promises: move-3.
 func TestACutIsRefusedIfTheStoresDiffer(t *testing.T) {
-	m := newMoveFromARestoredEtcd(t)
-	m.eventually(func() error { return m.run(false, `the stores differ at revision 42: etcd has "key"`, "cut") })
+	m, between := newInterceptedMove(t, 1)
+	ours := m.client(m.ours)
+	m.ok(ours.Put(m.ctx, "key", "value one"))
+	for range 40 {
+		m.ok(ours.Put(m.ctx, "same", ""))
+	}
+	between.alter.Store(new(func(reply []byte) []byte { return bytes.ReplaceAll(reply, []byte("value one"), []byte("value two")) }))
+	m.check(m.run(false, `the stores differ at revision 42: etcd has "key"`, "cut", "--ignore-clients"))
 	if m.etcdIsFenced() {
 		t.Error("etcd is fenced")
 	}

@@ -8,15 +8,12 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"net/http"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -132,7 +129,7 @@ func (c *Cluster) Traffic(ctx context.Context) (Traffic, error) {
 func (c *Cluster) othersTraffic(ctx context.Context, members []*member) (Traffic, error) {
 	readings := make([]Traffic, len(members))
 	err := askEach(ctx, len(members), func(ctx context.Context, i int) (err error) {
-		readings[i], err = c.readMetrics(ctx, members[i].url+"/metrics")
+		readings[i], err = c.readMetrics(ctx, members[i])
 		return err
 	})
 	sum := Traffic{map[string]int64{}, map[string]int64{"Watch": -c.own.watches.Load()}}
@@ -168,21 +165,11 @@ func (c *Cluster) everyMember(ctx context.Context) (members []*member, _ error) 
 	return members, err
 }
 
-func (c *Cluster) readMetrics(ctx context.Context, url string) (Traffic, error) {
+func (c *Cluster) readMetrics(ctx context.Context, m *member) (Traffic, error) {
 	t := Traffic{map[string]int64{}, map[string]int64{}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	families, err := c.metricsOf(ctx, m)
 	if err != nil {
 		return t, err
-	}
-	response, err := (&http.Transport{TLSClientConfig: c.settings.TLS.Clone(), DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
-	if err != nil {
-		return t, fmt.Errorf("%s: %w", url, err)
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil || families["grpc_server_started_total"] == nil {
-		return t, fmt.Errorf("%s counts no calls (status %d)", url, response.StatusCode)
 	}
 	for name, sign := range map[string]int64{"grpc_server_started_total": 1, "grpc_server_handled_total": -1} {
 		for _, counter := range families[name].GetMetric() {

@@ -73,6 +73,7 @@ type Cluster struct {
 	token    atomic.Pointer[string]
 	logins   singleflight.Group
 	own      *tally
+	doubts   atomic.Int64
 }
 
 // Open makes no connection yet. accept says why a member of that cluster must not be used.
@@ -181,6 +182,9 @@ func (c *Cluster) examine(ctx context.Context, m *member) error {
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", m.url, err)
+	}
+	if !c.trusts(ctx, m) {
+		c.doubts.Add(1)
 	}
 	m.examined.Store(connection)
 	return nil

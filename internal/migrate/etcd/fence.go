@@ -4,7 +4,8 @@ package etcd
 // Past it, etcd refuses writes of keys, compactions, grants and revocations, and so ends no lease.
 //
 // etcd 3.5 obeys only the kind of alarm that came last, and raises NOSPACE by itself, even for a put that the fence
-// refuses. A second alarm of a kind changes nothing. So there a NOSPACE alarm under the same ID goes first.
+// refuses. A second alarm of a kind changes nothing. So if it may be near its quota, a NOSPACE alarm under the same ID goes first.
+// That pair is a last resort: between their clearings etcd 3.5 takes puts, which a member that restarts from there refuses as it replays them.
 
 import (
 	"context"
@@ -16,12 +17,15 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
+// ampleRoom under etcd's quota is more than any request can ask for.
+const ampleRoom = 64 << 20
+
 // Fence returns the alarms that fence this etcd, in the order in which to raise them.
 func (c *Cluster) Fence(ctx context.Context) []pb.AlarmType {
 	var early atomic.Bool
 	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
 		m := c.members[i]
-		if _ = c.greet(ctx, m); m.status.Load() != nil && m.before(stacksAlarms) { // one that is down counts as it last was
+		if _ = c.greet(ctx, m); m.status.Load() != nil && m.before(stacksAlarms) && !c.hasAmpleRoom(ctx, m) { // one that is down counts as it last was
 			early.Store(true)
 		}
 		return nil
@@ -30,6 +34,13 @@ func (c *Cluster) Fence(ctx context.Context) []pb.AlarmType {
 		return []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT}
 	}
 	return []pb.AlarmType{pb.AlarmType_CORRUPT}
+}
+
+func (c *Cluster) hasAmpleRoom(ctx context.Context, m *member) bool {
+	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+	defer cancel()
+	its, err := c.metricsOf(ctx, m)
+	return err == nil && its.gauge("etcd_server_quota_backend_bytes") > float64(m.status.Load().DbSize+ampleRoom)
 }
 
 // RaiseFence raises the alarms of a [Cluster.Fence].

@@ -25,6 +25,8 @@ type member struct {
 	// connections counts those made. examined is the one on which the member was found fit for use, or 0.
 	connections, examined atomic.Int64
 	examinations          singleflight.Group
+	// trusted is the last of its processes that was known to have the mirror's history.
+	trusted atomic.Pointer[process]
 	// received counts the bytes of all its connections.
 	received atomic.Int64
 }

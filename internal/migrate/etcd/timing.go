@@ -34,3 +34,9 @@ const (
 	// snapshotSilence is how long a snapshot may make no progress.
 	snapshotSilence = 10 * time.Second
 )
+
+// For process.go.
+const (
+	// processLimit is how long a member has to say when it started.
+	processLimit = 500 * time.Millisecond
+)

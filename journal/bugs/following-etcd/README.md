@@ -7,7 +7,7 @@ One examination now decides whether a member of etcd may be used, and the leader
 |---|---|---|
 | [password-change-at-the-cut-is-lost](password-change-at-the-cut-is-lost.md) | A change of a password at the cut was acknowledged, and lost | fixed |
 | [new-read-replica-goes-round-etcd](new-read-replica-goes-round-etcd.md) | A new read replica answered for leases without etcd | fixed |
-| [mirror-follows-a-restored-etcd](mirror-follows-a-restored-etcd.md) | The mirror followed an etcd that had been restored | fixed, but for a restore that leaves no sign |
+| [mirror-follows-a-restored-etcd](mirror-follows-a-restored-etcd.md) | The mirror followed an etcd that had been restored | fixed |
 | [cut-misses-clients-on-etcds-second-url](cut-misses-clients-on-etcds-second-url.md) | The cut overlooked the clients on one of etcd's URLs | fixed |
 | [space-alarm-lifts-the-fence-of-etcd-35](space-alarm-lifts-the-fence-of-etcd-35.md) | A fenced etcd 3.5 took deletions after its space alarm | fixed |
 | [early-etcd-35-loses-a-deletion](early-etcd-35-loses-a-deletion.md) | The mirror copied half of a transaction from etcd 3.5.12 | fixed |
@@ -21,3 +21,6 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [copy-never-closes-a-gap-of-large-values](copy-never-closes-a-gap-of-large-values.md) | A copy over 30 s of its link behind never caught up | fixed |
 | [recopy-makes-reads-fail-as-damaged](recopy-makes-reads-fail-as-damaged.md) | Reads reported damage while a new snapshot was copied | fixed |
 | [last-state-of-a-killed-etcd](last-state-of-a-killed-etcd.md) | `--last-state-of` confirmed the file of a killed etcd | fixed |
+| [restore-with-the-same-last-changes](restore-with-the-same-last-changes.md) | The mirror followed a restored etcd whose last changes were the same | fixed |
+| [key-changed-twice](key-changed-twice.md) | A revision that changed a key twice was taken for a restore | fixed |
+| [half-a-fence](half-a-fence.md) | Half of a fence lost writes on a member of etcd 3.5, or was left for good | open in part |

@@ -1,6 +1,6 @@
 # The mirror followed an etcd that had been restored
 
-**Status:** fixed, but for a restore that leaves no sign.
+**Status:** fixed.
 
 **Found by** a model-run test of the migration.
 
@@ -10,7 +10,7 @@
 
 **Fix.** A member is examined on each new connection and after each outage: its revision, its users' stamp, and the first change of each of the mirror's last 32 revisions. A new snapshot is compared too. A difference commits the final phase `Diverged`, in which all clients are refused.
 
-**What is left.** A restore goes unnoticed if etcd passes the mirror while the leader is away, and all that is compared is the same or compacted away. Reads are then wrong until the cut's comparison refuses. A replica of the fourth release does not know the phase: as the leader it refuses writes and linearizable reads, but goes on copying.
+**What is left.** This alone missed [a restore with the same last changes](restore-with-the-same-last-changes.md). A replica of the fourth release does not know the phase: as the leader it refuses writes and linearizable reads, but goes on copying.
 
 **Cost.** Some 34 small calls for each new connection, and a new value in the stored record. A restore of etcd means beginning again.
 

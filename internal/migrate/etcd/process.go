@@ -1,0 +1,44 @@
+package etcd
+
+// No process of etcd outlives a restore. So one that has had the mirror's history still has it.
+
+import "context"
+
+// A process is one run of a member, known by the time of its start. Zero is unknown.
+type process float64
+
+// processOf knows only a member that has a leader. One without may be the first of a restored cluster, beside the rest of the old.
+func (c *Cluster) processOf(ctx context.Context, m *member) process {
+	ctx, cancel := context.WithTimeout(ctx, processLimit)
+	defer cancel()
+	its, err := c.metricsOf(ctx, m)
+	if err != nil || its.gauge("etcd_server_has_leader") == 0 {
+		return 0
+	}
+	return process(its.gauge("process_start_time_seconds"))
+}
+
+// Trust notes the members' processes, if confirm then finds that etcd has the mirror's history.
+func (c *Cluster) Trust(ctx context.Context, confirm func(context.Context) error) {
+	running := make([]process, len(c.members))
+	err := askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
+		running[i] = c.processOf(ctx, c.members[i])
+		return nil
+	})
+	if err != nil || confirm(ctx) != nil {
+		return
+	}
+	for i, m := range c.members {
+		if running[i] != 0 {
+			m.trusted.Store(&running[i])
+		}
+	}
+}
+
+func (c *Cluster) trusts(ctx context.Context, m *member) bool {
+	trusted := m.trusted.Load()
+	return trusted != nil && *trusted == c.processOf(ctx, m)
+}
+
+// Doubts counts the times that a member has come into use which may be of a restored etcd. It rises before that answers any call.
+func (c *Cluster) Doubts() int64 { return c.doubts.Load() }

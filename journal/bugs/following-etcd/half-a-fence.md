@@ -1,0 +1,21 @@
+# Half of a fence lost writes on a member of etcd 3.5, or was left for good
+
+**Status:** fixed for Swapline's clients. Open for those that write to an etcd 3.5 that may be near its quota. No release had it.
+
+**Found by** a model-run test of [the fence of two alarms](space-alarm-lifts-the-fence-of-etcd-35.md).
+
+**How it showed.** A cut failed, and a member of etcd was killed between the clearings of the two alarms. It lacked 23 to 36 acknowledged puts for good.
+In a mixed cluster, a leader of the fourth release cleared only `CORRUPT`, and every put then failed for space.
+
+**Cause.** etcd 3.5 stops refusing when either alarm is cleared, but at a start it obeys those that are stored, even for the entries that it replays. Swapline passed writes on before it lifted the fence.
+
+**Fix.** The fence is one alarm again if every member's metrics show 64 MiB of room. Otherwise the cut needs cluster version 5, and no leader passes a write on until it has seen that no alarm of a failed cut is left.
+`CORRUPT` is cleared first, since deletions and revocations apply alike under the other.
+
+**What is left.** With two alarms, a put that another client sends to etcd between the clearings can still be lost so. No order of the calls avoids that state, and etcd has no call that clears both.
+Refusing all such cuts would leave no way from an etcd 3.5 whose metrics cannot be read.
+
+**Cost.** After a failed cut, writes wait for two or three more calls to etcd.
+
+**Tests.** `TestNoWriteIsPassedOnWhileHalfOfAFenceIsLeft`, `TestAnEtcd35WithRoomIsFencedByOneAlarm` and `TestAMixedClusterRaisesNoFenceThatTheFourthReleaseCannotLift`.
+`TestEtcd35KeepsItsOwnClientsPutUnderHalfAFence` is expected to fail (lab/migrationtest).
