@@ -204,6 +204,9 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 		lease = granted.ID
 	}
 	own := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, lease), Lease: lease}
+	if err := s.confirmCaller(ctx, own.Key); err != nil {
+		return contender{}, nil, err
+	}
 	rewrite.Key, rewrite.Lease = own.Key, lease
 	enter := ifCreatedAt(own.Key, 0, putOp(&pb.PutRequest{Key: own.Key, Value: rewrite.Value, Lease: lease}))
 	enter.Failure = []*pb.RequestOp{putOp(rewrite), rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
@@ -283,6 +286,21 @@ func (s lockService) awaitTurn(ctx context.Context, c *contender, lost error) (*
 			return nil, err
 		}
 	}
+}
+
+// confirmCaller returns nil if the caller is still there after a read round. A put cannot be called back,
+// and one that waited out a cut or a pause would take the lock long after its caller had gone elsewhere.
+func (s lockService) confirmCaller(ctx context.Context, key []byte) error {
+	limited, cancel := context.WithTimeout(ctx, contenderWriteTimeout)
+	defer cancel()
+	_, err := patiently[*pb.RangeResponse](limited, s.server, &pb.RangeRequest{Key: key, CountOnly: true})
+	switch {
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
+	case err != nil && limited.Err() != nil:
+		return rpctypes.ErrGRPCTimeout
+	}
+	return err
 }
 
 // pastCaller returns a context in which a write finishes even if the caller has left.
