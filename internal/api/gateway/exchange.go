@@ -178,6 +178,7 @@ func (x *exchange) refused() error {
 
 // Write sends a reply, or one message of a stream.
 func (x *exchange) Write(p []byte) (written int, err error) {
+	x.reply.StepAside(min(x.reply.Bytes(), int64(cap(p)+len(p)))) // only the JSON is left, and the message that it was made from
 	for part := range slices.Chunk(p, x.part) {
 		stop := x.dropIfStalled(x.replyInTheWay())
 		n, err := x.ResponseWriter.Write(part)
