@@ -217,19 +217,22 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 func (k *Keeper) Run(ctx context.Context) {
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
+	period := k.period // of the tokens that have been reported since periodBegan, the shortest
 	for next := min(pause, startPause); k.rest(ctx, next); {
 		var used []string
 		if time.Since(usesTaken) >= pause/2 || k.anyAtRisk(k.uses.peek()) {
 			used, usesTaken = k.uses.take(), time.Now()
 		}
-		if time.Since(periodBegan) >= k.period {
+		if time.Since(periodBegan) >= period {
 			k.beginPeriod()
-			periodBegan = time.Now()
+			periodBegan, period = time.Now(), k.period
 		}
 		reported := k.report(ctx, used)
 		if !reported {
 			usesTaken = time.Time{}
 		}
+		period = min(period, k.shortestPeriod(used))
+		pause = min(period/2, longestPause)
 		if k.settled.Load() {
 			if next = pause; !reported || !k.agreedAt.IsZero() {
 				next = min(pause, retryPause)
@@ -237,6 +240,19 @@ func (k *Keeper) Run(ctx context.Context) {
 			wait.Sleep(ctx, min(pause/2, wakePause))
 		}
 	}
+}
+
+// shortestPeriod is this replica's own, unless one of the tokens is from a replica with a shorter TTL.
+func (k *Keeper) shortestPeriod(tokens []string) time.Duration {
+	view := k.opts.Pin()
+	defer view.Release()
+	period := k.period
+	for _, token := range tokens {
+		if life, live := auth.LifeOf(view, token); live && life < k.life().Truncate(time.Millisecond) {
+			period = min(period, life/(periods+slackPeriods))
+		}
+	}
+	return period
 }
 
 // rest is [wait.Beat], unless the keeper is woken.

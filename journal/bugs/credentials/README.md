@@ -17,5 +17,6 @@
 | [retired-client-authority-opens-peer-port](retired-client-authority-opens-peer-port.md) | Dropping a clients' authority made its certificates peers' | fixed |
 | [revocation-list-spells-its-issuer-otherwise](revocation-list-spells-its-issuer-otherwise.md) | A revoked certificate got in if the list spelled its issuer otherwise | fixed |
 | [tls-settings-with-no-effect-pass](tls-settings-with-no-effect-pass.md) | TLS versions and suites with no effect passed the check | fixed |
+| [token-in-use-ends-at-a-replica-with-a-longer-ttl](token-in-use-ends-at-a-replica-with-a-longer-ttl.md) | A token in use ended at a replica with a longer TTL | fixed |
 | [usage-page-ignores-gateway-settings](usage-page-ignores-gateway-settings.md) | The usage page ignored the gateway's settings | fixed |
 | [version-1-revocation-list-refused](version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded | fixed |
