@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -35,7 +36,14 @@ func authorize(r backend.Reader, p *auth.Principal, req proto.Message) error {
 	case *pb.DeleteRangeRequest:
 		return mayModify(p, req.Key, req.RangeEnd, req.PrevKv)
 	case *pb.TxnRequest:
-		return authorizeTxn(r, p, req, map[int64]bool{})
+		if err := authorizeTxn(r, p, req, map[int64]bool{}); err != nil || p.Authenticated() == nil {
+			return err
+		}
+		// It names no key, and below version 5 that needs no login.
+		if version, err := ClusterVersion(r); err != nil || version < compat.Fifth {
+			return err
+		}
+		return p.Authenticated()
 	case *pb.LeaseGrantRequest:
 		return p.Authenticated()
 	case *pb.LeaseRevokeRequest:

@@ -9,6 +9,7 @@
 | [binary-list-after-pem-skipped](binary-list-after-pem-skipped.md) | A revocation list in DER form after one in PEM was skipped | fixed |
 | [connections-keep-old-revocation-lists](connections-keep-old-revocation-lists.md) | Open connections kept every replaced revocation list in memory | fixed |
 | [cut-chain-replaces-a-good-one](cut-chain-replaces-a-good-one.md) | A chain that was cut short replaced the good one | fixed |
+| [empty-transaction-needs-no-login](empty-transaction-needs-no-login.md) | A transaction that named no key needed no login | fixed |
 | [expired-server-certificate](expired-server-certificate.md) | `serve --check` passed an expired certificate | fixed |
 | [indirect-revocation-list-ignored](indirect-revocation-list-ignored.md) | An indirect revocation list revoked nothing | fixed |
 | [issuer-under-both-roots-opens-peer-port](issuer-under-both-roots-opens-peer-port.md) | An issuer that both roots had signed made its clients peers | fixed |
