@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
@@ -59,6 +60,18 @@ func TestAuthAgainstEtcd(t *testing.T) {
 	})
 }
 
+func TestOnlyEtcdAnswersAStrangersEmptyTransaction(t *testing.T) {
+	forEachSeed(t, func(r *run) {
+		r.compare("", &pb.AuthUserAddRequest{Name: "root", Password: "secret"})
+		r.compare("", &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"})
+		r.compare("", &pb.AuthEnableRequest{})
+		if refusal := r.etcd.call(r.Context(), "", &pb.TxnRequest{}, false).Error; refusal != "" {
+			r.Errorf("etcd no longer differs: %s", refusal)
+		}
+		r.compare("", &pb.TxnRequest{})
+	})
+}
+
 // The random runs finish their watches before each change to auth.
 func TestWatchOutlivesAuthAgainstEtcd(t *testing.T) {
 	forEachSeed(t, func(r *run) {
@@ -84,6 +97,7 @@ type run struct {
 	etcd, swapline *side
 	watches        []watchPair
 	differences    int
+	authEnabled    bool
 	tally          map[string]int // outcomes, to show what the run reached
 }
 
@@ -147,11 +161,27 @@ func (r *run) compare(user string, request proto.Message) {
 	streamed := r.oneIn(4)
 	want := r.etcd.call(r.Context(), user, forEtcd(request), streamed)
 	dropUnwantedValues(request, want.Reply)
+	switch want.Reply.(type) {
+	case *pb.AuthEnableResponse:
+		r.authEnabled = true
+	case *pb.AuthDisableResponse:
+		r.authEnabled = false
+	case *pb.TxnResponse: // etcd answers a stranger's if it names no key. Swapline must refuse it.
+		if r.authEnabled && r.etcd.tokens[user] == "" && !namesAKey(request.(*pb.TxnRequest)) {
+			want = failure(rpctypes.ErrGRPCUserEmpty)
+		}
+	}
 	got := r.swapline.call(r.Context(), user, request, streamed)
 	r.check(fmt.Sprintf("%s as %q", methodFor(request, streamed).Name(), user), request, want, got)
 	if reply, ok := want.Reply.(interface{ GetHeader() *pb.ResponseHeader }); ok {
 		r.revision = max(r.revision, reply.GetHeader().GetRevision())
 	}
+}
+
+func namesAKey(txn *pb.TxnRequest) bool {
+	return len(txn.Compare) > 0 || slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(op *pb.RequestOp) bool {
+		return op.GetRequestTxn() == nil || namesAKey(op.GetRequestTxn())
+	})
 }
 
 // forEtcd steers a request round two faults of etcd's. Swapline's answer to the
