@@ -94,6 +94,7 @@ func Serve(ctx context.Context, opts Options) error {
 		s.mountGateway(pages, front, opts.Access)
 	}
 	s.mountUsage(pages, front, opts)
+	opts.Logger.Debug("registered the services", "methods", front.Methods())
 	reportTraffic(front, opts.Metrics)
 	defer s.observer.log.Start()()
 	group, ctx := errgroup.WithContext(ctx)
