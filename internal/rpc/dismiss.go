@@ -1,9 +1,14 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -23,6 +28,31 @@ func (s *Server) Dismiss(ctx context.Context, over time.Duration, leave func(*St
 	}
 	for _, c := range s.poller.snapshot() { // for connections and streams that were on their way
 		c.dismiss(leave)
+	}
+}
+
+// readUpToCall returns what a new client has sent, through the header of its first call's first frame, or nil if no call comes.
+// gRPC's clients wait for the server's settings, and go elsewhere if it hangs up. nginx sends a call at once, and cannot send that again.
+func readUpToCall(accepted *countedConn, secure *tls.Conn) []byte {
+	from, skip := io.Reader(accepted), int64(len(http2.ClientPreface)-sniffSize)
+	if secure != nil {
+		from, skip = secure, int64(len(http2.ClientPreface))
+	}
+	_ = accepted.SetReadDeadline(time.Now().Add(earlyCallWait)) // on failure, so does the read
+	var read bytes.Buffer
+	from = io.TeeReader(io.LimitReader(from, maxFrameSize), &read)
+	for {
+		if _, err := io.CopyN(io.Discard, from, skip); err != nil {
+			return nil
+		}
+		header, err := http2.ReadFrameHeader(from)
+		if err != nil {
+			return nil
+		}
+		if header.Type == http2.FrameHeaders {
+			return read.Bytes()
+		}
+		skip = int64(header.Length)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 
 // For dismiss.go.
 const (
+	// earlyCallWait is how long a dismissed server waits for a call that was sent with the preface.
+	earlyCallWait = 100 * time.Millisecond
 	// dismissalStep is the time between two groups of clients that are sent away.
 	dismissalStep = 20 * time.Millisecond
 )

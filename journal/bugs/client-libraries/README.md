@@ -6,6 +6,7 @@
 
 | Entry | About | Status |
 |---|---|---|
+| [drain-fails-calls-behind-nginx](drain-fails-calls-behind-nginx.md) | Behind nginx, a drained replica failed calls | fixed |
 | [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | fixed |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
