@@ -9,6 +9,7 @@
 | [drain-fails-calls-behind-nginx](drain-fails-calls-behind-nginx.md) | Behind nginx, a drained replica failed calls | fixed |
 | [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | fixed |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
+| [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | open |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
 | [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
 | [large-event-silences-etcd3gw-watch](large-event-silences-etcd3gw-watch.md) | A watch response of over 64 KiB of JSON silenced etcd3gw's watch | fixed |
@@ -20,3 +21,4 @@
 | [password-change-silences-others-behind-grpc-proxy](password-change-silences-others-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, one user's new password silenced other users' watches | fixed |
 | [retried-lock-waiter-keeps-its-key](retried-lock-waiter-keeps-its-key.md) | A waiter that asked again and then gave up kept its key | fixed |
 | [dark-endpoint-costs-leases](dark-endpoint-costs-leases.md) | A dark endpoint costs a Go client with no pings its leases | open |
+| [withdrawal-gives-go-election-two-leaders](withdrawal-gives-go-election-two-leaders.md) | A Campaign call that had ended deletes the key of a waiting Go Election | open |

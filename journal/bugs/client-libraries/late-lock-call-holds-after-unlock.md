@@ -14,4 +14,4 @@
 
 **Cost.** One more read round for each call.
 
-**Test.** `TestACallThatEndedAtACutOffReplicaTakesNoLockAfterwards`.
+**Test.** `TestACallThatEndedAtACutOffReplicaTakesNoLockAfterwards`. `TestACallThatEndsWhileItsKeyIsOnItsWayHoldsNothing` is expected to fail.
