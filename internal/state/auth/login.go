@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -28,8 +29,8 @@ func Login(req *pb.AuthenticateRequest) *pb.InternalAuthenticateRequest {
 
 // Authenticate answers the request made by [Login] or [LookUp].
 func Authenticate(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequest, header *pb.ResponseHeader) (*pb.AuthenticateResponse, error) {
-	if req.SimpleToken != "" {
-		return answerLookUp(r, c, req, header)
+	if name, isLookUp := strings.CutPrefix(req.SimpleToken, lookUpMark); isLookUp {
+		return answerLookUp(r, c, &pb.InternalAuthenticateRequest{Name: name, Password: req.Password}, header)
 	}
 	attempt, err := BeginLogin(r, c, req)
 	if err != nil {

@@ -12,10 +12,13 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
+// lookUpMark comes before the name. Logins from releases up to 9055fe2 have a number in that field.
+const lookUpMark = "?"
+
 // LookUp makes the request with which a query does [BeginLogin], for [AttemptIn]. The name is in another field
 // than a login's, so a release that knows no lookups finds no user, hashes nothing, and fails it with ErrGRPCAuthFailed.
 func LookUp(login *pb.InternalAuthenticateRequest) *pb.InternalAuthenticateRequest {
-	return &pb.InternalAuthenticateRequest{SimpleToken: login.Name, Password: login.Password}
+	return &pb.InternalAuthenticateRequest{SimpleToken: lookUpMark + login.Name, Password: login.Password}
 }
 
 // A lookup is an Attempt between replicas. It takes the place of the reply's token, which is empty if there is no such user.
@@ -26,7 +29,7 @@ type lookup struct {
 }
 
 func answerLookUp(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequest, header *pb.ResponseHeader) (*pb.AuthenticateResponse, error) {
-	attempt, err := BeginLogin(r, c, &pb.InternalAuthenticateRequest{Name: req.SimpleToken, Password: req.Password})
+	attempt, err := BeginLogin(r, c, req)
 	if errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 		return &pb.AuthenticateResponse{Header: header}, nil
 	} else if err != nil {

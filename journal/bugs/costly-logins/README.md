@@ -11,3 +11,4 @@
 | [leases-end-while-logins-queue](leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in | open in part |
 | [logins-pass-one-at-a-time-at-a-lagging-replica](logins-pass-one-at-a-time-at-a-lagging-replica.md) | A lagging replica took logins one at a time, and renewed leases ended | fixed |
 | [wrong-passwords-lock-out-valid-clients](wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in | fixed |
+| [old-login-passes-for-a-lookup](old-login-passes-for-a-lookup.md) | A lagging replica of 9055fe2 answered every login with an empty token | fixed |
