@@ -128,32 +128,34 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 
 // send tries a transaction until it has an answer, and returns the changes that were left for the last try.
 func (w *writer) send(ctx context.Context, changes []*Change) (sent []*Change, reply *pb.TxnResponse, err error) {
-	tried := false
+	inDoubt := false
 	err = retry(ctx, func() (err error) {
-		if tried {
-			left, err := w.unwritten(ctx, changes)
-			if err != nil {
+		revision := w.plan.Present
+		if inDoubt {
+			if revision, err = w.revisionAfterTry(ctx, changes[0].Key()); err != nil {
 				return err
 			}
-			changes = left
 		}
-		if tried = true; len(changes) > 0 {
+		left, err := w.untouched(ctx, changes, revision)
+		if err != nil {
+			return err
+		}
+		if changes = left; len(changes) > 0 {
 			reply, err = w.try(ctx, changes)
 		}
+		// A refusal had no effect. To ask after one would use up the rate limit that the next try waits for.
+		inDoubt = !exceeds(err, "rate limit")
 		return err
 	})
 	return changes, reply, err
 }
 
-// unwritten returns the changes that neither a failed try nor another client has touched.
-// It gets its revision from a write that does nothing, since a read would pass a try that is in the log but not yet committed.
-func (w *writer) unwritten(ctx context.Context, changes []*Change) ([]*Change, error) {
-	never := Change{Seen: &mvccpb.KeyValue{Key: changes[0].Key(), ModRevision: -1}}
+// revisionAfterTry returns a revision by which a failed try has applied, if it is in the log.
+// It gets that from a write that does nothing, since a read would pass a try that is in the log but not yet committed.
+func (w *writer) revisionAfterTry(ctx context.Context, key []byte) (int64, error) {
+	never := Change{Seen: &mvccpb.KeyValue{Key: key, ModRevision: -1}}
 	reply, err := call(ctx, w.kv.Txn, never.undoing())
-	if err != nil {
-		return nil, err
-	}
-	return w.untouched(ctx, changes, reply.Header.GetRevision())
+	return reply.GetHeader().GetRevision(), err
 }
 
 // try sends one transaction. If that recreates a key, a silent replica is waited for and never passed over:

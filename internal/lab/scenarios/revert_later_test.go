@@ -68,3 +68,26 @@ func TestRevertShowsTheKeysThatItWillSkip(t *testing.T) {
 	s.matches(s.revert(n, to, seen), `^skip +/app/key .*changed meanwhile`, `Would put back: 0. Would skip: 1.`)
 	s.matches(s.revert(n, to, seen, "--yes"), `^skip +/app/key .*changed meanwhile`, `: 0. Skipped: 1.`)
 }
+
+// oneTxnInTwo is a rate limit that has just let a call pass whenever the next one comes.
+type oneTxnInTwo struct {
+	grpc.ClientConnInterface
+	txns atomic.Int64
+}
+
+func (c *oneTxnInTwo) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if strings.HasSuffix(method, "/Txn") && c.txns.Add(1)%2 == 1 {
+		return status.Error(codes.ResourceExhausted, "swapline: rate limit exceeded")
+	}
+	return c.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+func TestRevertSpendsARateLimitOnItsWrites(t *testing.T) {
+	s := start(t, 1)
+	n, ctx := s.Node(0), s.within(patience)
+	client := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
+	good := s.put(n, "/app/key", "old")
+	plan := revert.Plan{Prefix: []byte("/app/"), To: good, Seen: s.put(n, "/app/key", "bad"), Present: good + 1, Write: true}
+	s.must(plan.Run(ctx, &oneTxnInTwo{ClientConnInterface: client.ActiveConnection()}, func(revert.Change) error { return nil }))
+	s.expect("/app/key", "old", n)
+}

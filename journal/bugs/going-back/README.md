@@ -16,3 +16,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [time-in-a-gap](time-in-a-gap.md) | A file was dated by when it was closed | fixed |
 | [recent-copy-of-an-archive](recent-copy-of-an-archive.md) | A copy under a minute old restored with no point | fixed |
 | [leases-end-in-a-copy](leases-end-in-a-copy.md) | Leases ended in a copy, and `make-mirror` deleted live keys | fixed |
+| [revert-starves-under-a-rate-limit](revert-starves-under-a-rate-limit.md) | `revert` starved itself under a rate limit | fixed |
