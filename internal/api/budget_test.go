@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/memory"
@@ -46,5 +47,16 @@ func TestALeasesKeysAreReadWhereTheyAreAskedFor(t *testing.T) {
 	}
 	if grown := must(leader.Metric(h.ctx, allocated)) - before; grown > keys*keyBytes*calls {
 		t.Errorf("the leader allocated %.0f MB for another replica's client", grown/1e6)
+	}
+}
+
+// Promises: read-8.
+func TestIdleHealthWatchesHoldNoneOfTheBudget(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	health := grpc_health_v1.NewHealthClient(h.client(h.Node(0)).ActiveConnection())
+	request := &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("s", 1<<20)}
+	for range memory.ClientBytes >> 21 {
+		_, err := must(health.Watch(h.ctx, request)).Recv()
+		h.expect("watch", err, nil)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -67,10 +68,14 @@ func (h healthService) List(context.Context, *grpc_health_v1.HealthListRequest) 
 }
 
 func (h healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
-	ctx := stream.Context()
+	ctx, service := stream.Context(), ""
+	if request.Service != "" {
+		service = "unknown"
+	}
+	rpc.StreamOf(ctx).DropRequest(request)
 	return h.streams.serve(ctx, func() error {
 		for told := grpc_health_v1.HealthCheckResponse_UNKNOWN; ; {
-			if now := h.status(request.Service); now.Status != told {
+			if now := h.status(service); now.Status != told {
 				if err := stream.Send(now); err != nil {
 					return err
 				}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -31,13 +32,21 @@ func (s *Stream) payForDecoding(request []byte, shape protoreflect.MessageDescri
 	size := DecodedSize(request, shape)
 	if !s.conn.account.Try(int64(size)) {
 		s.conn.server.metrics.shed.Inc()
-		return s.method.refusal
+		return s.refusal()
 	}
 	s.requestSize += size // which is the handler's goroutine's until release
 	if !s.streaming() {
 		s.claim.Encumber() // it may have been small while it was compressed
 	}
 	return nil
+}
+
+// DropRequest empties the request of a stream that lasts, and gives back its charge.
+func (s *Stream) DropRequest(request proto.Message) {
+	proto.Reset(request)
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.dropRequest()
 }
 
 // dropRequest gives back the charge for a request that the handler has finished with. It needs conn.mu.

@@ -57,3 +57,15 @@ func TestAReplyDoesNotWaitForWhatItsOwnRequestHolds(t *testing.T) {
 		waittest.Until(t, "the call's memory to be given back", func() bool { return f.opts.Memory.Used() < requestBytes/4 })
 	}
 }
+
+// etcd's Go client gives up all of a stream's watches on any other code.
+func TestAStreamWithNoRoomToDecodeARequestEndsAsUnavailable(t *testing.T) {
+	f := start(t, setup{Options: Options{Memory: memory.NewPool(8 << 20)}, service: service{duplex: func(stream duplexStream) error {
+		_, err := stream.Recv()
+		return err
+	}}})
+	stream := must(f.client().FullDuplexCall(t.Context()))
+	_ = stream.Send(&testpb.StreamingOutputCallRequest{ResponseParameters: make([]*testpb.ResponseParameters, 100_000)}) // Recv has the reason
+	_, err := stream.Recv()
+	wantCode(t, err, codes.Unavailable)
+}

@@ -27,3 +27,5 @@
 | [unread-backups-escape-the-budget](unread-backups-escape-the-budget.md) | Unread backups escaped the budget | fixed |
 | [unread-keepalive-replies](unread-keepalive-replies.md) | Keep-alives whose answers were not read escaped the memory budget | fixed |
 | [unread-watch-replies-escape-the-budget](unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged | fixed |
+| [long-watch-key-ends-all-watches](long-watch-key-ends-all-watches.md) | A large watch request ended all of a Go client's watches when memory was short | fixed |
+| [health-watches-use-up-the-budget](health-watches-use-up-the-budget.md) | Idle health watches used up the clients' memory | fixed |
