@@ -60,6 +60,7 @@ func (r *Replica) wireNetwork() {
 	r.peers = members.Peers{Store: r.store, Network: r.network}
 	r.port = peerport.New(r.life, peerport.Options{
 		Name: c.Name, Peers: r.peers, Exposure: c.PeerExposure, Authorities: c.Authorities, ExpectsNoPeers: c.ExpectsNoPeers, Logger: c.Logger,
+		ReadReplicas: func(ctx context.Context) []census.Card { return r.census.ReadReplicas(ctx) },
 	})
 	r.routes = route.NewTable()
 	r.health = newJudge(c, r.store, r.routes)

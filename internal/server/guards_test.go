@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -114,5 +117,23 @@ func TestAnotherUserCannotFollowFromAnotherAddress(t *testing.T) {
 	check(t, followAs(0).WaitHealthy(ctx))
 	if _, err := stranger.Get(ctx, "/health"); err == nil {
 		t.Error("the other user's read replica has the store")
+	}
+}
+
+// Promises: security-4.
+func TestAuthenticationIsNotEnabledBesideAnExposedReadReplica(t *testing.T) {
+	ctx, c := t.Context(), clustertest.Start(t, cluster.Options{Size: 1})
+	exposed, err := c.AddReadReplica()
+	check(t, err)
+	check(t, exposed.WaitHealthy(ctx))
+	exposed.Kill()
+	check(t, exposed.StartWith([]string{"--listen-peer-urls=" + strings.Replace(exposed.PeerURL, "127.0.0.1", "0.0.0.0", 1)}, nil))
+	check(t, exposed.WaitHealthy(ctx))
+	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{c.Node(0).ClientURL}})
+	_, added := client.UserAdd(ctx, "root", "secret")
+	_, granted := client.UserGrantRole(ctx, "root", "root")
+	check(t, errors.Join(added, granted))
+	if _, err := client.AuthEnable(ctx); err == nil || !strings.Contains(err.Error(), exposed.Name) {
+		t.Errorf("enabling authentication gave %v", err)
 	}
 }

@@ -96,6 +96,17 @@ func (c *Census) All(ctx context.Context) ([]Card, error) {
 	return distinct(slices.Concat(c.Branch(), last.cards)), nil
 }
 
+// ReadReplicas takes a new census, and returns the other read replicas that have an address.
+func (c *Census) ReadReplicas(ctx context.Context) (found []Card) {
+	cards, _ := c.take(ctx) // a replica that cannot be asked leaves out its branch
+	for _, card := range distinct(slices.Concat(c.Branch(), cards))[1:] {
+		if card.ReadReplica && len(card.PeerURLs) > 0 {
+			found = append(found, card)
+		}
+	}
+	return found
+}
+
 func (c *Census) take(ctx context.Context) ([]Card, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeLimit) // others share the result
 	defer cancel()

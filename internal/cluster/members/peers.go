@@ -53,9 +53,14 @@ type Answer struct {
 }
 
 // AskOthers makes the same call to all the other members at once.
-func (p Peers) AskOthers(ctx context.Context, method peer.Method) (answers []*Answer) {
+func (p Peers) AskOthers(ctx context.Context, method peer.Method) []*Answer {
+	return p.AskEach(ctx, p.Others(), method)
+}
+
+// AskEach makes the same call to these replicas at once.
+func (p Peers) AskEach(ctx context.Context, replicas []state.Member, method peer.Method) (answers []*Answer) {
 	var calls sync.WaitGroup
-	for _, m := range p.Others() {
+	for _, m := range replicas {
 		a := &Answer{From: m}
 		answers = append(answers, a)
 		calls.Go(func() {

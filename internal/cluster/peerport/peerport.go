@@ -12,8 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/certs"
+	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/members"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
@@ -22,6 +24,8 @@ type Options struct {
 	// Name is this replica's.
 	Name  string
 	Peers members.Peers
+	// ReadReplicas returns those that have an address.
+	ReadReplicas func(context.Context) []census.Card
 	// Exposure says how a stranger could use the port, or returns nil if none could.
 	Exposure    func() error
 	Authorities *certs.Boundary
@@ -92,10 +96,14 @@ func (p *Port) CheckAuth() error {
 	return nil
 }
 
-// MayEnableAuth asks the other members too, since CheckAuth would stop each one that is exposed.
+// MayEnableAuth asks the other replicas too, since CheckAuth would stop each one that is exposed.
 func (p *Port) MayEnableAuth(ctx context.Context) error {
+	others := p.opts.Peers.Others()
+	for _, card := range p.opts.ReadReplicas(ctx) {
+		others = append(others, state.Member{ID: card.ID, Name: card.Name, PeerURLs: card.PeerURLs})
+	}
 	name, exposure := p.opts.Name, p.exposure()
-	for _, a := range p.opts.Peers.AskOthers(ctx, peer.CallExposure) {
+	for _, a := range p.opts.Peers.AskEach(ctx, others, peer.CallExposure) {
 		if len(exposure) == 0 {
 			name, exposure = a.From.Name, a.Reply
 		}

@@ -21,3 +21,4 @@
 | [token-in-use-ends-at-a-replica-with-a-longer-ttl](token-in-use-ends-at-a-replica-with-a-longer-ttl.md) | A token in use ended at a replica with a longer TTL | fixed |
 | [usage-page-ignores-gateway-settings](usage-page-ignores-gateway-settings.md) | The usage page ignored the gateway's settings | fixed |
 | [version-1-revocation-list-refused](version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded | fixed |
+| [auth-enable-stops-a-read-replica](auth-enable-stops-a-read-replica.md) | `auth enable` did not ask read replicas, and an exposed one stopped | fixed |
