@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -50,5 +51,24 @@ func (h harness) expectPasswordsChecked(leader, lagging *cluster.Node) {
 		{"nobody", "rotated"}: rpctypes.ErrAuthFailed, {"", "rotated"}: rpctypes.ErrAuthFailed,
 	} {
 		h.expect(fmt.Sprintf("log in as %q", login), second(h.tryLogin(held, lagging, login[0], login[1])), want)
+	}
+}
+
+// Promises: quota-3.
+func TestReadLimitBindsALoginThatTheFileLacks(t *testing.T) {
+	y := startTenancy(t)
+	leader, lagging := y.leader(), y.follower()
+	y.succeeds(lagging, "rate set-user machine --reads 0")
+	y.SetLink(leader, lagging, cluster.Link{Cut: cluster.Reset})
+	y.SetLink(lagging, leader, cluster.Link{Cut: cluster.Reset})
+	readAs := func(user string) error {
+		token := must(y.root.Authenticate(y.ctx, user, password)).Token
+		_, err := y.clientWith(clientv3.Config{Token: token, TLS: y.ClientTLS()}, lagging).Get(y.ctx, "mine/key")
+		return err
+	}
+	y.root = y.as("root", leader)
+	y.expect("read through a peer", cluster.Poll(y.ctx, func() error { return readAs("root") }), nil)
+	for range 5 {
+		y.shows(fmt.Sprint(readAs("machine")), "rate limit")
 	}
 }

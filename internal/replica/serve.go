@@ -73,7 +73,7 @@ func (r *Replica) wireWrites() (err error) {
 		Throttled: metric.In(c.Metrics).Counter("swapline_throttled_writes_total", "Writes refused so that reads would not queue for a processor or the network."),
 	})
 	r.guard = guard.New(guard.Options{
-		Pin: r.store.Backend.Pin, Partial: r.store.Partial(), Metrics: c.Metrics,
+		Pin: r.store.Backend.Pin, Index: r.reads.Index, Partial: r.store.Partial(), Metrics: c.Metrics,
 		Try: func(ctx context.Context, caller state.Credential, req proto.Message) error {
 			_, err := r.reads.Read(ctx, caller, req, read.Linearizable)
 			return err

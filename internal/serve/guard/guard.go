@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/metric"
@@ -26,6 +27,8 @@ import (
 // Options connects a Guard to its replica.
 type Options struct {
 	Pin func() *backend.View
+	// Index is the newest log index that the replica holds or has shown.
+	Index func() uint64
 	// Try makes a write as a linearizable [state.Query].
 	Try func(context.Context, state.Credential, proto.Message) error
 	// Partial is set if the replica has no leases and applies no commands, and so cannot tell who else writes.
@@ -97,6 +100,8 @@ type finding struct {
 	root bool
 	// suspect is set if the request may be refused, or its caller is unknown.
 	suspect bool
+	// newcomer is set for a suspect whom the file permits the request, and whose login it has yet to apply.
+	newcomer bool
 }
 
 // examine lets a request pass if only a scan could tell, and r cannot scan.
@@ -105,7 +110,7 @@ func (g *Guard) examine(r backend.Reader, c state.Credential, req proto.Message)
 	if err != nil {
 		return finding{suspect: true}
 	}
-	return finding{caller.Name(), caller.IsRoot(), state.Denies(state.Permits(r, caller, req))}
+	return finding{user: caller.Name(), root: caller.IsRoot(), suspect: state.Denies(state.Permits(r, caller, req))}
 }
 
 // glance is examine for a caller that must not block.
@@ -129,7 +134,17 @@ func (g *Guard) study(c state.Credential, req proto.Message) finding {
 	if found.suspect {
 		if rights, err := auth.PermissionsOf(view, c); err == nil {
 			found.user, found.root = rights.Holder()
+			found.newcomer = view.Mark().Index < c.LoginIndex() && !g.examine(view, rights.Lasting, req).suspect
 		}
+	}
+	return found
+}
+
+// studyRead clears a newcomer, whose read a peer would allow. One that claims a login past the replica's present is tried first.
+func (g *Guard) studyRead(c state.Credential, req proto.Message) finding {
+	found := g.study(c, req)
+	if found.newcomer {
+		found.suspect = c.LoginIndex() > g.opts.Index() && state.Denies(g.opts.Try(context.Background(), c, new(pb.MemberListRequest)))
 	}
 	return found
 }
@@ -218,7 +233,7 @@ func (g *Guard) Read(c state.Credential, req proto.Message) error {
 	if !g.minds(c, req) {
 		return nil
 	}
-	return g.countRead(g.study(c, req), req)
+	return g.countRead(g.studyRead(c, req), req)
 }
 
 // QuickRead is Read for a caller that must not block. It reports false, and has done nothing, if the read needs that after all.

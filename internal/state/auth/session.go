@@ -52,6 +52,15 @@ type sessionRef struct {
 // HasSession reports whether the credential's token is of the kind that use extends.
 func (c Credential) HasSession() bool { return strings.HasPrefix(c.Token, sessionPrefix) }
 
+// LoginIndex returns where in the log the token claims to have been issued, or zero.
+func (c Credential) LoginIndex() uint64 {
+	if !c.HasSession() {
+		return 0
+	}
+	ref, _ := splitSessionToken(c.Token)
+	return ref.index
+}
+
 // splitSessionToken also takes a hidden token. It returns what cannot be found in any file if the token is malformed.
 func splitSessionToken(token string) (ref sessionRef, claim string) {
 	rest, digest := strings.TrimPrefix(token, sessionPrefix), digestOf

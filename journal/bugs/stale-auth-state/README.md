@@ -15,3 +15,4 @@
 | [token-in-use-ends-when-a-majority-returns](token-in-use-ends-when-a-majority-returns.md) | A token in use at a survivor ended when a majority returned together | fixed |
 | [token-use-forgotten-at-stop](token-use-forgotten-at-stop.md) | A replica that stopped forgot the last uses of tokens | open in part |
 | [tokens-in-use-end-when-a-voter-returns](tokens-in-use-end-when-a-voter-returns.md) | Tokens in use ended when a second voter returned | fixed |
+| [new-token-escapes-read-limits](new-token-escapes-read-limits.md) | At a lagging replica, a new login had no limit on its reads | fixed |
