@@ -137,6 +137,11 @@ func NewHub(opts Options) *Hub {
 // Publish takes the effects of the view that the applier has just published.
 // It never blocks, and the caller may reuse fx's slices.
 func (h *Hub) Publish(view *backend.View, fx state.Effects) {
+	if fx.EventsOmitted {
+		h.Lender.changes.restart(h.opts.Pin)
+		h.inbox.put(func(w *work) { w.add(batch{view: view, omitted: true}) })
+		return
+	}
 	if fx.AuthChanged {
 		h.Lender.changes.note(authRevision(view), fx.Recheck)
 	}
@@ -242,6 +247,10 @@ func (h *Hub) advance(batches []batch) {
 			h.recheckAfter(b)
 		}
 		switch revision := b.view.Mark().Revision; {
+		case b.omitted:
+			d.finish(next)
+			h.readOmitted(b.view)
+			d, next = delivery{hub: h, cohort: h.current}, h.current.next
 		case revision < next:
 		case b.from != 0 && b.from <= next:
 			d.reader = b.view
@@ -257,6 +266,19 @@ func (h *Hub) advance(batches []batch) {
 	busy := float64(cores.Linger()) / float64(cores.MostLinger)
 	if pause := time.Duration(busy * float64(min(time.Duration(d.streams)*pausePerStream, longestPause))); pause >= leastPause {
 		h.inbox.hold(pause)
+	}
+}
+
+// readOmitted moves the head to a view whose events were not published. The current watchers
+// read them from it at once, since a later view may have them compacted.
+func (h *Hub) readOmitted(view *backend.View) {
+	from, mark := h.current.next, view.Mark()
+	h.recheckPermissions()
+	for h.skipTo(mark.Revision); mark.Floor <= from && from <= mark.Revision; {
+		if _, some := h.late.lowest(from, from+1); !some {
+			return
+		}
+		from = h.passOverFile(view, from)
 	}
 }
 

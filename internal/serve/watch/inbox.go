@@ -24,6 +24,7 @@ type batch struct {
 	view        *backend.View // retained
 	events      []state.Event
 	from        int64 // the first revision that the events cover, or zero
+	omitted     bool  // the events are only in the view
 	authChanged bool
 	recheck     []auth.Subject
 }

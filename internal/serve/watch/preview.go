@@ -35,7 +35,7 @@ func (p *preview) give(h *Hub) {
 // at once, since a watcher that was left out of one handout must not be in the next.
 func (d *delivery) offerEarly(batches []batch, next int64) int64 {
 	for _, b := range batches {
-		if b.authChanged || b.from > next {
+		if b.authChanged || b.omitted || b.from > next {
 			break
 		}
 		d.reader = b.view

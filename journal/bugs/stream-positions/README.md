@@ -17,3 +17,4 @@
 | [stop-cuts-off-nodes-progress](stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's | fixed |
 | [ttl-follows-a-zero-on-a-stream](ttl-follows-a-zero-on-a-stream.md) | A stream gave a TTL for a lease that it had called gone | fixed |
 | [watch-moved-before-its-start](watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event | fixed |
+| [compaction-after-a-large-deletion](compaction-after-a-large-deletion.md) | A compaction just after a large deletion cancelled watchers of other keys | fixed |
