@@ -16,9 +16,6 @@ import (
 // window is the time for which each topic has its allowance of lines.
 const window = 10 * time.Second
 
-// LargeDelete is how many keys must go together to be logged.
-const LargeDelete = 1000
-
 // A Topic has an allowance of its own, so that a flood of one kind hides no other.
 type Topic int
 

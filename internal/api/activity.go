@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"net"
 	"path"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -25,9 +25,6 @@ import (
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
-
-// maxLoggedBytes cuts whatever a client chose.
-const maxLoggedBytes = 256
 
 // An observer logs what this replica's own clients change, and their calls that go wrong.
 type observer struct {
@@ -47,10 +44,6 @@ func (w observer) userOf(call *rpc.Stream) string {
 	return ""
 }
 
-func clipped[T string | []byte](name string, text T) slog.Attr {
-	return slog.String(name, strings.Clone(string(text[:min(len(text), maxLoggedBytes)])))
-}
-
 // add logs a line that was allowed, with who made the call and what it was about.
 // A call that succeeded has proved whose it is.
 func (w observer) add(topic activity.Topic, text string, call rpc.Call, succeeded bool, more ...slog.Attr) {
@@ -61,9 +54,9 @@ func (w observer) add(topic activity.Topic, text string, call rpc.Call, succeede
 func rangeAttrs(key, end []byte) []slog.Attr {
 	switch {
 	case len(end) > 0:
-		return []slog.Attr{clipped("key", key), clipped("end", end)}
+		return []slog.Attr{activity.Clipped("key", key), activity.Clipped("end", end)}
 	case len(key) > 0:
-		return []slog.Attr{clipped("key", key)}
+		return []slog.Attr{activity.Clipped("key", key)}
 	}
 	return nil
 }
@@ -81,6 +74,8 @@ func (w observer) ended(call rpc.Call, outcome *status.Status, took time.Duratio
 	switch code := outcome.Code(); {
 	case code == codes.PermissionDenied, code == codes.Unauthenticated, code == codes.InvalidArgument:
 		topic, text = activity.Rejected, "rejected a call"
+	case outcome.Message() == rpctypes.ErrTimeout.Error(): // a write may have been applied
+		topic, text = activity.Refused, "a call timed out"
 	case code == codes.ResourceExhausted, code == codes.Unavailable && !call.Streaming: // a stream ends so whenever it is moved
 		topic, text = activity.Refused, "refused a call"
 	case took < rpc.SlowCall, call.Streaming, waitsByDesign(call.Method):
@@ -91,7 +86,7 @@ func (w observer) ended(call rpc.Call, outcome *status.Status, took time.Duratio
 	}
 	more := []slog.Attr{slog.String("took", took.Round(time.Millisecond).String())}
 	if outcome.Code() != codes.OK {
-		more = append(more, clipped("error", outcome.Message()))
+		more = append(more, activity.Clipped("error", outcome.Message()))
 	}
 	w.add(topic, text, call, outcome.Code() == codes.OK, more...)
 }
@@ -107,7 +102,7 @@ func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, att
 	switch err = refusal.AsStatus(err); status.Code(err) {
 	case codes.OK:
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
-		text, attrs = "may have made a change", append(attrs, clipped("error", status.Convert(err).Message()))
+		text, attrs = "may have made a change", append(attrs, activity.Clipped("error", status.Convert(err).Message()))
 	default:
 		return
 	}
@@ -116,12 +111,10 @@ func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, att
 	}
 }
 
-func hexID(name string, id uint64) slog.Attr { return slog.String(name, fmt.Sprintf("%x", id)) }
-
 func (w observer) changedMember(call *rpc.Stream, change state.MemberChange, err error) {
-	attrs := []slog.Attr{hexID("member", change.ID)}
+	attrs := []slog.Attr{activity.HexID("member", change.ID)}
 	if urls := change.Member.PeerURLs; len(urls) > 0 {
-		attrs = append(attrs, clipped("urls", strings.Join(urls, ",")))
+		attrs = append(attrs, activity.Clipped("urls", strings.Join(urls, ",")))
 	}
 	w.changed(activity.Members, call, err, attrs...)
 }
@@ -139,23 +132,23 @@ func (w observer) wrote(call *rpc.Stream, request, reply proto.Message, err erro
 	case *pb.AuthEnableRequest, *pb.AuthDisableRequest:
 		w.changed(activity.Members, call, err) // where no flood of new users can hide it
 	case *pb.AuthUserAddRequest:
-		account(clipped("user", r.Name))
+		account(activity.Clipped("user", r.Name))
 	case *pb.AuthUserDeleteRequest:
-		account(clipped("user", r.Name))
+		account(activity.Clipped("user", r.Name))
 	case *pb.AuthUserChangePasswordRequest:
-		account(clipped("user", r.Name))
+		account(activity.Clipped("user", r.Name))
 	case *pb.AuthUserGrantRoleRequest:
-		account(clipped("user", r.User), clipped("role", r.Role))
+		account(activity.Clipped("user", r.User), activity.Clipped("role", r.Role))
 	case *pb.AuthUserRevokeRoleRequest:
-		account(clipped("user", r.Name), clipped("role", r.Role))
+		account(activity.Clipped("user", r.Name), activity.Clipped("role", r.Role))
 	case *pb.AuthRoleAddRequest:
-		account(clipped("role", r.Name))
+		account(activity.Clipped("role", r.Name))
 	case *pb.AuthRoleDeleteRequest:
-		account(clipped("role", r.Role))
+		account(activity.Clipped("role", r.Role))
 	case *pb.AuthRoleGrantPermissionRequest:
-		account(clipped("role", r.Name), slog.String("permission", r.Perm.GetPermType().String()), clipped("key", r.Perm.GetKey()), clipped("end", r.Perm.GetRangeEnd()))
+		account(activity.Clipped("role", r.Name), slog.String("permission", r.Perm.GetPermType().String()), activity.Clipped("key", r.Perm.GetKey()), activity.Clipped("end", r.Perm.GetRangeEnd()))
 	case *pb.AuthRoleRevokePermissionRequest:
-		account(clipped("role", r.Role), clipped("key", r.Key), clipped("end", r.RangeEnd))
+		account(activity.Clipped("role", r.Role), activity.Clipped("key", r.Key), activity.Clipped("end", r.RangeEnd))
 	}
 }
 
@@ -163,7 +156,7 @@ func (w observer) wrote(call *rpc.Stream, request, reply proto.Message, err erro
 func (w observer) deleted(call *rpc.Stream, reply proto.Message) {
 	deletion, _ := reply.(*pb.DeleteRangeResponse)
 	txn, _ := reply.(*pb.TxnResponse)
-	if keys := deletion.GetDeleted() + deletedBy(txn); keys >= activity.LargeDelete && w.log.Allows(activity.Deletes) {
+	if keys := deletion.GetDeleted() + deletedBy(txn); keys >= state.ManyKeys && w.log.Allows(activity.Deletes) {
 		revision := cmp.Or(deletion.GetHeader(), txn.GetHeader()).GetRevision()
 		w.add(activity.Deletes, "deleted many keys", call.Call(), true, slog.Int64("keys", keys), slog.Int64("revision", revision))
 	}
@@ -173,13 +166,13 @@ func (w observer) deleted(call *rpc.Stream, reply proto.Message) {
 func (w observer) isLarge(lease int64) bool {
 	view := w.pin()
 	defer view.Release()
-	large, _ := state.LeaseHasKeys(view, lease, activity.LargeDelete) // a file that cannot be read stops the replica
+	large, _ := state.LeaseHasKeys(view, lease, state.ManyKeys) // a file that cannot be read stops the replica
 	return large
 }
 
 func (w observer) revokedLarge(call *rpc.Stream, lease, revision int64) {
 	if w.log.Allows(activity.Deletes) {
-		w.add(activity.Deletes, "deleted many keys", call.Call(), true, hexID("lease", uint64(lease)), slog.Int64("revision", revision))
+		w.add(activity.Deletes, "deleted many keys", call.Call(), true, activity.HexID("lease", uint64(lease)), slog.Int64("revision", revision))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -109,6 +110,7 @@ func writePassword[R response](ctx context.Context, s authService, request proto
 		return none, refusal.AsStatus(err)
 	}
 	if reply, taken, err := s.replica.Migration().Forward(ctx, s.credential(ctx), request); taken { // etcd takes no hash
+		s.observer.wrote(rpc.StreamOf(ctx), request, reply, err)
 		return signed[R](s.server, reply, err)
 	}
 	err := s.gate.Hash(ctx, func() (err error) {

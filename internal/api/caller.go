@@ -18,10 +18,10 @@ func (w observer) callerOf(call rpc.Call, succeeded bool) slog.Attr {
 	case call.Method == pb.Auth_Authenticate_FullMethodName:
 		return slog.Any("by", loginName{w, string(activity.LoginName(call.Head))})
 	case succeeded || call.Stream == nil || tokenOf(call.Stream) == "":
-		return clipped("by", w.userOf(call.Stream))
+		return activity.Clipped("by", w.userOf(call.Stream))
 	}
 	presented := auth.Present(tokenOf(call.Stream), "")
-	return slog.Any("", bearer{w, presented, clipped("claimed", w.userOf(call.Stream))})
+	return slog.Any("", bearer{w, presented, activity.Clipped("claimed", w.userOf(call.Stream))})
 }
 
 // A loginName is shown only if it is a user's. People type their passwords there by mistake.
@@ -50,7 +50,7 @@ func (b bearer) LogValue() slog.Value {
 	view := b.observer.pin()
 	defer view.Release()
 	if name := holderOf(view, b.credential); name != "" {
-		return slog.GroupValue(clipped("by", name))
+		return slog.GroupValue(activity.Clipped("by", name))
 	}
 	return slog.GroupValue(slog.String("by", ""), b.claimed)
 }

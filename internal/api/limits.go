@@ -42,11 +42,11 @@ func (s adminService) changeQuota(ctx context.Context, change quota.Change) (adm
 func describeChange(c quota.Change) []slog.Attr {
 	switch {
 	case c.Quota != nil:
-		return []slog.Attr{clipped("prefix", c.Quota.Pattern), slog.Int64("bytes", c.Quota.Bytes), slog.Int64("keys", c.Quota.Keys)}
+		return []slog.Attr{activity.Clipped("prefix", c.Quota.Pattern), slog.Int64("bytes", c.Quota.Bytes), slog.Int64("keys", c.Quota.Keys)}
 	case c.Cap != nil:
-		return []slog.Attr{clipped("user", c.Cap.User), slog.Int64("leases", c.Cap.Leases), slog.Int64("watches", c.Cap.Watches)}
+		return []slog.Attr{activity.Clipped("user", c.Cap.User), slog.Int64("leases", c.Cap.Leases), slog.Int64("watches", c.Cap.Watches)}
 	}
-	return []slog.Attr{clipped("prefix", c.Rate.Pattern), clipped("user", c.Rate.User), slog.Int64("writes", c.Rate.Writes), slog.Int64("reads", c.Rate.Reads)}
+	return []slog.Attr{activity.Clipped("prefix", c.Rate.Pattern), activity.Clipped("user", c.Rate.User), slog.Int64("writes", c.Rate.Writes), slog.Int64("reads", c.Rate.Reads)}
 }
 
 func (s adminService) listQuotas(ctx context.Context, _ admin.None) (json.RawMessage, error) {

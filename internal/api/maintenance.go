@@ -98,7 +98,7 @@ func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLead
 		return nil, err
 	}
 	err := s.replica.Members().MoveLeader(ctx, request.TargetID)
-	if s.observer.changed(activity.Members, rpc.StreamOf(ctx), err, hexID("member", request.TargetID)); err != nil {
+	if s.observer.changed(activity.Members, rpc.StreamOf(ctx), err, activity.HexID("member", request.TargetID)); err != nil {
 		return nil, err
 	}
 	return &pb.MoveLeaderResponse{Header: s.header(0)}, nil

@@ -40,6 +40,9 @@ type Effects struct {
 	Work int64
 	// Writers are the users whose requests were authorised.
 	Writers Writers
+	// LargeDeletions and JobCallers are for the log of calls.
+	LargeDeletions []LargeDeletion
+	JobCallers     []JobCaller
 	// RatesChanged is set if a [quota.Rate] may have changed.
 	RatesChanged bool
 	// Hold, unless it is nil, is the lease hold as it has been changed.
@@ -62,6 +65,9 @@ type update struct {
 	index   uint64
 	base    int64  // the revision before the one being written
 	changes uint32 // how many keys that revision has changed so far
+	// deletedKeys is how many of them a request's deletions have removed.
+	deletedKeys int64
+	emptied     emptiedRanges
 	// expiring is a lease that has ended, and whose keys are being deleted.
 	expiring int64
 
@@ -218,7 +224,10 @@ func (u *update) request(e envelope, result *Result) error {
 	if e.kind != kindCompact { // a timer's, which nobody waits for
 		u.effects.Writers.note(u.caller.Name())
 	}
-	return u.perform(req, e, result)
+	if err = u.perform(req, e, result); err == nil {
+		u.noteDeletion(req)
+	}
+	return err
 }
 
 // perform carries out a request that has been authorised, or an expiry, which has none.

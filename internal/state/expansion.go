@@ -6,7 +6,7 @@ package state
 
 import (
 	"cmp"
-	"context"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -54,6 +54,9 @@ func expands(req proto.Message) bool {
 // Expands reports whether the command may write more than it holds.
 func (c Command) Expands() bool { return len(c) >= commandPrefix && c[2]&flagExpands != 0 }
 
+// mostWeighingWork bounds the keys that Expansion visits. Dead ones weigh nothing, so its limit does not.
+const mostWeighingWork = 4 * LongWork
+
 // Expansion estimates how much applying the command to r would write, beyond
 // what it holds. It stops counting once that is over limit. A command that
 // would be refused takes none, and so tells its sender nothing.
@@ -62,7 +65,7 @@ func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
 	if err != nil || validateShape(req) != nil || mayQuery(r, credential, req) != nil {
 		return 0
 	}
-	q := query{keyspace: keyspaceOf(r), ctx: context.Background()}
+	q := newGuess(r, mostWeighingWork)
 	// Errors are dropped: an unreadable file stops the replica anyway.
 	eachExpanding(req, func(op proto.Message) bool {
 		switch op := op.(type) {
@@ -70,10 +73,13 @@ func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
 			size, _ := q.valueSize(op.Key)
 			bytes += int64(size)
 		case *pb.DeleteRangeRequest:
-			_ = q.eachCurrent(op.Key, op.RangeEnd, func(v *version) (bool, error) {
+			err := q.eachCurrent(op.Key, op.RangeEnd, func(v *version) (bool, error) {
 				bytes += deletionCost(v.key)
 				return bytes <= limit, nil
 			})
+			if errors.Is(err, ErrLong) {
+				bytes = limit + 1
+			}
 		}
 		return bytes <= limit
 	})

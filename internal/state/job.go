@@ -101,7 +101,7 @@ func (u *update) beginJob(e envelope, result *Result) {
 	}
 	u.batch.Put(schema.MetaBucket, schema.JobKey, append(kept.seal(len(e.body)), e.body...))
 	(&job{jobCursor: jobCursor{id: u.index, base: u.revision}}).store(u.batch)
-	u.effects.JobChanged = true
+	u.effects.JobChanged, u.effects.JobCallers = true, append(u.effects.JobCallers, JobCaller{u.index, u.caller.Name()})
 	if u.wantReply {
 		result.job = newAwaitedJob(u.index)
 	}
@@ -153,7 +153,10 @@ func (u *update) resume(j *job, result *Result) error {
 	if err := u.once(0, u.show); err != nil {
 		return err
 	}
-	return u.scan(u.clearParked)
+	if err = u.scan(u.clearParked); err == nil {
+		u.noteDeletion(req)
+	}
+	return err
 }
 
 // show lets reads see the changes of a job.

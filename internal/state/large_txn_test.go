@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 func TestTransactionOfManyPutsNamesItsBranchAndAnswersEach(t *testing.T) {
@@ -94,4 +96,58 @@ func TestManyDeletionsCostAlikeBesideAQuota(t *testing.T) {
 	limited.check(limited.applyCommand(setQuota("z", 1000, 1000), true).Err)
 	req := nest(append(deletions(80000), put("z", "")))
 	costsAlike(t, "with a quota, the transaction", func() { free.do(req) }, func() { limited.do(req) })
+}
+
+func (n *node) putKeys(count int) {
+	n.do(nest(forKeys(count, func(key string) proto.Message { return put(key, "") })))
+}
+
+func (n *node) countAll() int64 {
+	return n.get(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, CountOnly: true}).Count
+}
+
+func TestDeletingALargeRangeAgainTakesNoMoreSteps(t *testing.T) {
+	steps := func(version compat.Version, times int) int {
+		n := newNode(t)
+		n.check(n.applyCommand(RaiseVersion(version), true).Err)
+		n.putKeys(10000)
+		n.applyCommand(n.command(Server, txn(slices.Repeat([]proto.Message{del("0", "1")}, times)...)).AsJob(), false)
+		defer func() { same(t, "keys left", n.countAll(), 0) }()
+		return n.endJob()
+	}
+	if once, often := steps(compat.Fifth, 1), steps(compat.Fifth, 100); often > once+1 {
+		t.Errorf("a hundred deletions took %d steps, and one took %d", often, once)
+	}
+	if released := steps(compat.Fourth, 100); released < 100*10000/StepWork {
+		t.Errorf("at version 4 they took %d steps, so the work counts differently", released)
+	}
+}
+
+func TestDeletingALargeRangeAgainFindsWhatWasPutSince(t *testing.T) {
+	for _, asJob := range []bool{false, true} {
+		n := newNode(t)
+		n.upgrade()
+		n.putKeys(2000)
+		command := n.command(Server, txn(del("0", "\x00"), put("0 again", ""), del("0", "\x00")))
+		if asJob {
+			command = command.AsJob()
+		}
+		n.check(n.applyCommand(command, false).Err)
+		n.takeSteps(1<<20, 100)
+		same(t, "keys left", n.countAll(), 0)
+	}
+}
+
+func TestWeighingDeletionsOfDeadKeysIsBounded(t *testing.T) {
+	n := newNode(t)
+	n.upgrade()
+	n.putKeys(10000)
+	n.do(del("0", "1"))
+	view := n.Pin()
+	defer view.Release()
+	weighing := func(times int) func() {
+		command := n.command(Server, nest(slices.Repeat([]proto.Message{del("0", "1")}, times)))
+		return func() { command.Expansion(view, 1<<20) }
+	}
+	costsAlike(t, "weighing", weighing(50), weighing(2000))
 }

@@ -86,6 +86,7 @@ func (u *update) admitPut(req *pb.PutRequest) error {
 // put performs a request that has passed checkPut.
 func (u *update) put(req *pb.PutRequest) error {
 	u.replyReads = u.replyReads || req.PrevKv
+	u.emptied.notePut(req.Key)
 	return u.once(putWork(req), func() error { return u.putNow(req) })
 }
 
@@ -135,13 +136,17 @@ func (u *update) deleteRange(req *pb.DeleteRangeRequest) error {
 		}
 	}
 	deleted, err := u.tally(func(from []byte, soFar int64) (int64, error) {
+		if nothing, err := u.deletesNothing(req); nothing || err != nil {
+			return soFar, err
+		}
 		first := u.changes - uint32(soFar)
 		err := u.deleteAll(first, from, func(from []byte, visit func(*version) (bool, error)) error {
 			return u.eachCurrent(startOf(req.Key, req.RangeEnd, from), req.RangeEnd, visit)
 		})
 		return int64(u.changes - first), err
 	})
-	if u.wantReply {
+	u.emptied.noteDeletion(req, deleted)
+	if u.deletedKeys += deleted; u.wantReply {
 		u.deleted = append(u.deleted, deleted)
 	}
 	return err

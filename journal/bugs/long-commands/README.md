@@ -41,3 +41,5 @@
 | [steps-crowd-out-keepalives](steps-crowd-out-keepalives.md) | On a starved leader, steps took the applier from keep-alives | replaced |
 | [stranger-txn-takes-a-core-for-long](stranger-txn-takes-a-core-for-long.md) | One transaction with no login kept a core busy for over half a minute | fixed |
 | [ordered-stream-waits-during-an-upgrade](ordered-stream-waits-during-an-upgrade.md) | During an upgrade, a stream that keeps its order waits behind a huge expiry | open |
+| [repeated-deletions-walk-dead-keys](repeated-deletions-walk-dead-keys.md) | A transaction that deleted one large range many times stopped all writes | fixed |
+| [large-deletion-is-not-logged](large-deletion-is-not-logged.md) | A large deletion was not logged if its reply was lost, nor a revocation at a partial replica | fixed |
