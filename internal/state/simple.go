@@ -43,6 +43,7 @@ const (
 	rangeOpField = 1 + iota
 	putOpField
 	deleteOpField
+	txnOpField
 )
 
 // keyOf returns the key of a message that has the shape, or nil.

@@ -4,6 +4,7 @@ package state
 // from the start. For both it guesses. A guess binds no other replica, and a wrong one only costs time.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -130,7 +131,7 @@ func (q *query) rehearse(req proto.Message) error {
 	case *pb.LeaseRevokeRequest:
 		return q.rehearseEnd(listOf(q.r, req.ID))
 	case *pb.TxnRequest:
-		return q.rehearseTxn(req)
+		return cmp.Or(q.exertForTask(readWork), q.rehearseTxn(req))
 	case *pb.AuthRoleDeleteRequest:
 		return auth.DropRole(q.r, nil, req.Role, nil, q.meetUser)
 	case *pb.AuthRoleGrantPermissionRequest:
