@@ -17,7 +17,6 @@ func (y tenancy) putHundreds(c *clientv3.Client, hundreds int, options ...client
 	}
 }
 
-// Promises: seeing-3.
 func TestVoterLogsLargeDeletionsWhoseRepliesItNeverSees(t *testing.T) {
 	y := startTenancy(t)
 	partial, voter := y.Node(4), y.Node(0)

@@ -54,7 +54,6 @@ func (h harness) expectPasswordsChecked(leader, lagging *cluster.Node) {
 	}
 }
 
-// Promises: quota-3.
 func TestReadLimitBindsALoginThatTheFileLacks(t *testing.T) {
 	y := startTenancy(t)
 	leader, lagging := y.leader(), y.follower()

@@ -120,7 +120,6 @@ func TestAnotherUserCannotFollowFromAnotherAddress(t *testing.T) {
 	}
 }
 
-// Promises: security-4.
 func TestAuthenticationIsNotEnabledBesideAnExposedReadReplica(t *testing.T) {
 	ctx, c := t.Context(), clustertest.Start(t, cluster.Options{Size: 1})
 	exposed, err := c.AddReadReplica()

@@ -9,8 +9,6 @@ import (
 )
 
 // A lagging replica of 9055fe2 passes a login on with an expiry in SimpleToken, and gives its client the reply.
-//
-// Promises: security-8.
 func TestLoginFromTheThirdReleaseHasItsPasswordChecked(t *testing.T) {
 	n := newNode(t)
 	n.enableAuth()
