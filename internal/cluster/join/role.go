@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/raftlog"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -49,6 +50,9 @@ func (o *Outpost) Enlist(ctx context.Context) (Admission, error) {
 func BecomeMember(disk datadir.Disk, consent Admission) error {
 	id, err := disk.Identity()
 	if err != nil {
+		return err
+	}
+	if err := raftlog.Adopt(disk.Log()); err != nil { // a read replica may have begun as a copy
 		return err
 	}
 	id.ReadReplica, id.AcceptedAt = false, 0

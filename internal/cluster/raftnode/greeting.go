@@ -32,6 +32,8 @@ type greeting struct {
 	// History is the sender's. The third release sends none.
 	History epoch.History `json:",omitzero"`
 	Place   health.Place  `json:",omitzero"`
+	// ChangesRole is set by a replica with a region, which keeps its disk as a read replica if it is removed.
+	ChangesRole bool `json:",omitempty"`
 }
 
 // greetingReply is the answer to a greeting. The sender acts on it, so one on a
@@ -67,11 +69,12 @@ func (v greetingReply) err(by uint64) error {
 }
 
 // membership says whether a member that was listed at some time still is.
-func membership(members []state.Member, id uint64, peerURLs []string) greetingReply {
+// One that changes its role is not replaced by a place at its address that no disk has taken: it can apply for that.
+func membership(members []state.Member, id uint64, peerURLs []string, changesRole bool) greetingReply {
 	if _, ok := findMember(members, id); ok {
 		return replyWelcome
 	}
-	if _, ok := memberAt(members, peerURLs); ok {
+	if m, ok := memberAt(members, peerURLs); ok && (m.Claim != 0 || !changesRole) {
 		return replyReplaced
 	}
 	return replyRemoved
@@ -82,7 +85,7 @@ type greeter struct{ node *Node }
 
 func (g *greeter) greeting() greeting {
 	n := g.node
-	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true, Place: n.Health.Place}
+	return greeting{Since: n.Store.Identity().Since, PeerURLs: n.PeerURLs, Unpacks: true, Place: n.Health.Place, ChangesRole: n.Region != ""}
 }
 
 // greet opens a link, and stops the node if the peer's verdict calls for that.
@@ -200,7 +203,7 @@ func (g *greeter) listed(id uint64, hello greeting) greetingReply {
 	if known == nil || known.index < hello.Since {
 		return replyWelcome
 	}
-	return membership(known.members, id, hello.PeerURLs)
+	return membership(known.members, id, hello.PeerURLs, hello.ChangesRole)
 }
 
 // awaitStartupCheck opens the links, and returns once enough peers have welcomed them.

@@ -71,7 +71,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.writer.saveCommit(index)
 	n.peers.membership.Store(&roster{members, index})
 	n.links.setMembers(members, index)
-	switch own := membership(members, n.id, n.PeerURLs); own {
+	switch own := membership(members, n.id, n.PeerURLs, n.Region != ""); own {
 	case replyWelcome:
 	case replyRemoved: // it may be the only one that knows (see commits.go)
 		n.Logger.Info("this member has been removed, and stops once another has saved that")

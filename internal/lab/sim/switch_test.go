@@ -1,0 +1,57 @@
+//go:build !race
+
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+func (o operator) listsAsMember(at, m *machine) bool {
+	return slices.ContainsFunc(o.members(at), func(member *pb.Member) bool { return slices.Contains(member.PeerURLs, m.PeerURL()) })
+}
+
+// keepingDisks requires that every machine ends a story with the log that it had before.
+func (t *twoRegions) keepingDisks(story func()) {
+	before := t.logIDs()
+	story()
+	t.awaitRest()
+	for i, id := range t.logIDs() {
+		if id != before[i] {
+			t.must(fmt.Errorf("%s has given up a sound disk", t.machines[i].name))
+		}
+	}
+}
+
+func TestSwitchKeepsTheDisksOfAStandbyThatBeganAsCopies(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		r := o.startRegions()
+		saved := r.writeEverywhere()
+		for _, m := range r.standby.machines {
+			r.crash(m)
+			r.must(m.picture().RestoreCopy())
+			r.start(m)
+		}
+		r.awaitRest()
+		r.keepingDisks(r.promote)
+		r.read(saved, r.machines...)
+	})
+}
+
+func TestVoterThatIsDownWhileASwitchIsTurnedBackKeepsItsDisk(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		r := o.startRegions()
+		absent := r.primary.machines[2]
+		r.keepingDisks(func() {
+			r.crash(absent)
+			r.promote()
+			r.until(absent, "lose its place", func() bool { return !r.listsAsMember(r.leaderAmong(except(r.machines, absent)), absent) })
+			r.promote()
+			r.until(absent, "get a new place", func() bool { return r.listsAsMember(r.leaderAmong(except(r.machines, absent)), absent) })
+			r.start(absent)
+		})
+	})
+}
