@@ -58,7 +58,9 @@ func (c *drainCommand) Run(ctx context.Context) error {
 			return nil
 		default:
 			if err := c.invoke(ctx, []string{c.Endpoint}, api.BeginDrain, durationpb.New(c.Over), new(emptypb.Empty)); err != nil {
-				return err
+				if now, _ := c.state(ctx, pages); now.Obstacle == "" { // or else another drain has come first
+					return err
+				}
 			}
 		}
 		wait.Sleep(ctx, drainPoll)

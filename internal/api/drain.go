@@ -63,8 +63,11 @@ func (d *drainer) begin(_ any, ctx context.Context, decode func(any) error, _ gr
 	if err := d.reads.MayAdminister(ctx, d.credential(ctx)); err != nil {
 		return nil, refusal.AsStatus(err)
 	}
-	if now := d.state(); !now.Begun && now.Obstacle != "" {
-		return nil, status.Error(codes.FailedPrecondition, "swapline: "+now.Obstacle)
+	if d.begun.Load() {
+		return new(emptypb.Empty), nil
+	}
+	if obstacle := d.replica.Duties().TakeTurn(ctx); obstacle != "" {
+		return nil, status.Error(codes.FailedPrecondition, "swapline: "+obstacle)
 	}
 	if !d.begun.Swap(true) {
 		d.asked <- over.AsDuration()

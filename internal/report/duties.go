@@ -23,7 +23,9 @@ type Duties struct {
 }
 
 // Vital returns why the cluster would have no fit majority without this replica, or "".
-func (d Duties) Vital() string {
+func (d Duties) Vital() string { return d.vitalBeside(d.Health.IsFit) }
+
+func (d Duties) vitalBeside(fit func(member uint64) bool) string {
 	self := d.Store.Identity().Member
 	voters := slices.DeleteFunc(slices.Clone(d.Peers.Known()), func(m state.Member) bool { return m.Learner })
 	if !slices.ContainsFunc(voters, func(m state.Member) bool { return m.ID == self }) {
@@ -31,7 +33,7 @@ func (d Duties) Vital() string {
 	}
 	var unfit []string
 	for _, m := range voters {
-		if m.ID != self && !d.Health.IsFit(m.ID) {
+		if m.ID != self && !fit(m.ID) {
 			unfit = append(unfit, m.Name)
 		}
 	}

@@ -72,6 +72,7 @@ type Judge struct {
 	// leaderless is when a read replica last found most voters without a leader.
 	leaderless atomic.Pointer[time.Time]
 	leaving    atomic.Bool
+	drains     atomic.Int64
 
 	mu        sync.Mutex
 	meters    [parts]meter

@@ -43,6 +43,15 @@ func (j *Judge) SetLeaving(leaving bool) { j.leaving.Store(leaving) }
 // Leaving returns what was last set.
 func (j *Judge) Leaving() bool { return j.leaving.Load() }
 
+// AnnounceDrain says that this replica may begin to leave at any moment, until that is withdrawn. It goes on as before meanwhile.
+func (j *Judge) AnnounceDrain() (withdraw func()) {
+	j.drains.Add(1)
+	return func() { j.drains.Add(-1) }
+}
+
+// MayLeave reports whether this replica is leaving, or has announced a drain.
+func (j *Judge) MayLeave() bool { return j.drains.Load() > 0 || j.Leaving() }
+
 // Claim returns another member's priority, and whether it is fit and could win an election. If not, the priority is zero.
 func (j *Judge) Claim(id uint64) (priority uint16, eligible bool) {
 	j.mu.Lock()

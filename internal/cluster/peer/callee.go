@@ -146,7 +146,7 @@ func (c *callee) takePieces(id uint64) pieces {
 func (c *callee) start(request message) (refusal string) {
 	j := job{handler: c.network.methods[request.method], request: request, pieces: c.takePieces(request.id)}
 	if j.handler == nil {
-		return fmt.Sprintf("the peer has no method %d", request.method)
+		return request.method.lacking()
 	}
 	if err := c.conn.opening.admit(c.network.options.Identity()); err != nil {
 		c.leave() // this replica is no longer the one that was dialled

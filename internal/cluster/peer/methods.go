@@ -1,5 +1,10 @@
 package peer
 
+import (
+	"fmt"
+	"strings"
+)
+
 // Method names a kind of call.
 type Method uint8
 
@@ -38,6 +43,7 @@ const (
 	CallEtcdIndex     Method = 182 // at which index do you have all that etcd has?
 	CallMigrate       Method = 183 // carry out this order of an operator's
 	CallEtcdReach     Method = 184 // can you use the etcd that we follow? Earlier releases fail it, and so say no
+	CallStays         Method = 187 // can I count on you while I drain? The fourth release lacks it
 	CallRegionCard    Method = 198 // your role, cluster and record of the regions; from cluster version 4, as are the next two
 	CallRetire        Method = 199 // send your clients away: you are about to be removed
 	CallPledge        Method = 200 // found a cluster with these replicas of your region
@@ -51,3 +57,11 @@ func (m Method) urgent() bool {
 
 // borrowsReply is true if the handler takes its reply from Borrow, and leaves it to be returned.
 func (m Method) borrowsReply() bool { return m == CallScan }
+
+// lacking is the refusal with which every release answers a method that it does not have.
+func (m Method) lacking() string { return fmt.Sprintf("the peer has no method %d", m) }
+
+// Lacked reports whether a call failed because the peer does not have the method.
+func (m Method) Lacked(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), m.lacking())
+}
