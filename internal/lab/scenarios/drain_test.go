@@ -142,3 +142,25 @@ func TestDrainChangesNothingWhileAMajorityNeedsTheVoter(t *testing.T) {
 		}
 	}
 }
+
+func TestDrainCommandsThatStartTogetherTakeTurns(t *testing.T) {
+	s := start(t, 3)
+	safe := make(chan *node, len(s.Nodes()))
+	var drains sync.WaitGroup
+	t.Cleanup(drains.Wait)
+	for _, n := range s.Nodes() {
+		drains.Go(func() {
+			if output, err := s.drain(n, "--over=0s"); err != nil {
+				t.Errorf("the drain of %s ended with %v: %s", n.Name, err, output)
+			}
+			safe <- n
+		})
+	}
+	for range s.Nodes() {
+		n := <-safe
+		for _, other := range s.Others(n) {
+			s.must(other.WaitHealthy(s.within(patience)))
+		}
+		s.must(n.Restart())
+	}
+}
