@@ -38,7 +38,11 @@ func (j *Joiner) Informants() []string {
 		inviters = nil
 	}
 	if j.Alone() {
-		return j.othersURLs(j.Founders, inviters)
+		var otherRegion []state.Member
+		if j.store.Identity().Regions.Standby.Name == "" { // or else package region asks it
+			otherRegion = []state.Member{{PeerURLs: j.Seeds}}
+		}
+		return j.othersURLs(j.Founders, inviters, otherRegion)
 	}
 	return j.othersURLs(nil, inviters)
 }

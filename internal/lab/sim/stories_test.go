@@ -22,8 +22,13 @@ import (
 )
 
 // playStory gives one fixed story three voters and some other machines, which it must start.
-// A process has only one world, so the test runs again in a process of its own.
 func playStory(t *testing.T, others int, story func(operator)) {
+	t.Helper()
+	playSeeded(t, 1, 3, others, story)
+}
+
+// playSeeded runs the test again in a process of its own, since a process has only one world.
+func playSeeded(t *testing.T, seed uint64, voters, others int, story func(operator)) {
 	t.Helper()
 	dir := os.Getenv(dirVariable)
 	if dir == "" {
@@ -42,11 +47,11 @@ func playStory(t *testing.T, others int, story func(operator)) {
 		t.Fatal(err)
 	}
 	setting := Setting{
-		Voters: 3, ReadReplicas: others, Latency: 250 * time.Microsecond, SyncTime: time.Millisecond, FanOut: 8,
+		Voters: voters, ReadReplicas: others, Latency: 250 * time.Microsecond, SyncTime: time.Millisecond, FanOut: 8,
 		AuditInterval: 10 * time.Minute, QuickElections: true, Init: true, Counters: SecondDevice,
 	}
 	inBubble(t, func() {
-		o := operator{newWorld(setting, 1, dir, log), context.Background(), rand.New(rand.NewPCG(1, disasterStream))}
+		o := operator{newWorld(setting, seed, dir, log), context.Background(), rand.New(rand.NewPCG(seed, disasterStream))}
 		err = o.try(func() { story(o) })
 	})
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 func (o operator) listsAsMember(at, m *machine) bool {
@@ -53,5 +55,23 @@ func TestVoterThatIsDownWhileASwitchIsTurnedBackKeepsItsDisk(t *testing.T) {
 			r.until(absent, "get a new place", func() bool { return r.listsAsMember(r.leaderAmong(except(r.machines, absent)), absent) })
 			r.start(absent)
 		})
+	})
+}
+
+func TestSoleVoterThatIsRevertedToBeforeASwitchDoesNotServeAlone(t *testing.T) {
+	playSeeded(t, 1, 1, 1, func(o operator) {
+		r := o.layOutRegions()
+		r.install(torture.Load{})
+		old := r.primary.machines[0]
+		before := old.picture()
+		r.register()
+		r.promote()
+		r.awaitRest()
+		saved := r.write(r.primary.machines[0])
+
+		r.crash(old)
+		r.must(before.RollBack())
+		r.start(old)
+		r.read(saved, old)
 	})
 }
