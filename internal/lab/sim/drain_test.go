@@ -4,6 +4,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -30,7 +32,7 @@ func TestOfDrainsThatStartTogetherOnlyOneBegins(t *testing.T) {
 		)
 		for _, m := range o.machines {
 			drains.Go(func() {
-				if m.conn().Invoke(ctx, api.BeginDrain, durationpb.New(0), new(emptypb.Empty)) == nil {
+				if beginDrain(ctx, m) == nil {
 					begun.Add(1)
 				}
 			})
@@ -39,4 +41,26 @@ func TestOfDrainsThatStartTogetherOnlyOneBegins(t *testing.T) {
 			o.must(fmt.Errorf("%d of three voters began to drain", begun.Load()))
 		}
 	})
+}
+
+// After a reboot, a voter acknowledges nothing until it has heard from the third one too.
+func TestDrainDoesNotCountOnAVoterThatCannotProveItsDisk(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		o.read(o.write(o.machines[0]), o.machines...)
+		followers := except(o.machines, o.leaderAmong(o.machines))
+		time.Sleep(5 * time.Second)
+		o.connect(followers[:1], followers[1:], cluster.Link{Cut: cluster.Reset})
+		o.reboot(followers[0])
+		o.start(followers[0])
+		for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if o.call(func(ctx context.Context) error { return beginDrain(ctx, followers[1]) }) == nil {
+				o.must(errors.New("a voter drains while the leader's only other follower is unproven"))
+			}
+		}
+	})
+}
+
+func beginDrain(ctx context.Context, m *machine) error {
+	return m.conn().Invoke(ctx, api.BeginDrain, durationpb.New(0), new(emptypb.Empty))
 }
