@@ -6,7 +6,7 @@
 // Invariants:
 //  1. A planned switch stays within one raft group, so no crash or repetition lets two regions take writes.
 //  2. Nobody is told to yield. A replica asks those that its own log has registered, and judges their answers (yield.go).
-//     Only a read replica with no log, and so nothing to lose, goes by its settings.
+//     Only a read replica with no log, and so nothing to lose, goes by its settings. One with no record asks its voters (orphan.go).
 //  3. A replica that yields keeps its disk.
 package region
 
@@ -78,6 +78,7 @@ func (a *Agent) Run(ctx context.Context) {
 	tasks.Go(func() { a.runDiskTrials(ctx) })
 	startPatrol := sync.OnceFunc(func() { tasks.Go(func() { patrol{a}.run(ctx) }) })
 	interval, leader, complaints := stepInterval, switcher{Agent: a}, rate.Sometimes{Interval: complaintInterval}
+	lone := orphan{Agent: a, since: time.Now()}
 	if a.Region == "" {
 		interval = idleInterval
 	}
@@ -89,6 +90,8 @@ func (a *Agent) Run(ctx context.Context) {
 		err := a.noteRegions()
 		if a.known().Standby.Name != "" || a.awaitsFirstFile() {
 			startPatrol()
+		} else if a.Node == nil {
+			lone.step(ctx, working)
 		}
 		switch {
 		case a.Node != nil:

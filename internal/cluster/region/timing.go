@@ -18,6 +18,12 @@ const (
 	cardTrips   = 4
 )
 
+// For orphan.go.
+const (
+	// orphanInterval is long, since every read replica of a cluster with no leader asks that often.
+	orphanInterval = 10 * time.Second
+)
+
 // For pledge.go.
 const (
 	// pledgeTimeout allows for two syncs of a busy disk.

@@ -240,3 +240,28 @@ func TestReplicaThatMissedAPromotionEndsTheWaitAfterAReboot(t *testing.T) {
 		r.read(saved, west...)
 	})
 }
+
+func TestReadReplicaThatMissedTheRegistrationFindsThePromotedRegion(t *testing.T) {
+	playStory(t, 4, func(o operator) {
+		r := o.layOutRegions()
+		west, plain := r.standby.machines[:3], r.standby.machines[3]
+		r.standby.machines, plain.config.Region, plain.config.InitialCluster = west, "", foundersOf(plain)
+		for _, m := range west {
+			m.config.InitialCluster = foundersOf(west...)
+		}
+		r.install(torture.Load{})
+		r.writeEverywhere()
+		r.crash(plain)
+		r.order(r.primary.machines, region.Order{Verb: region.Register, Region: r.standby.name, Replicas: []string{west[0].name, west[1].name, west[2].name}})
+		kept := r.write(west[0])
+		r.read(kept, west...)
+		r.crash(r.primary.machines...)
+		r.force(r.standby, west)
+		saved := r.requireTakeover(west[0], kept, kept.revision)
+		r.start(r.primary.machines...)
+		r.read(saved, r.primary.machines...)
+
+		r.start(plain)
+		r.read(saved, plain)
+	})
+}
