@@ -3,12 +3,17 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/cluster/region"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -73,5 +78,39 @@ func TestSoleVoterThatIsRevertedToBeforeASwitchDoesNotServeAlone(t *testing.T) {
 		r.must(before.RollBack())
 		r.start(old)
 		r.read(saved, old)
+	})
+}
+
+// With steps that start at one key, this deletion takes as many commits as a very large one.
+func TestLargeDeletionPausesWritesForUnder2sInASwitch(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		r := o.layOutRegions()
+		r.setSmallJobs(1)
+		r.install(torture.Load{})
+		r.register()
+		east := r.primary.machines
+		kv := pb.NewKVClient(east[0].conn())
+		for i := range 4096 {
+			_, err := kv.Put(r.ctx, &pb.PutRequest{Key: fmt.Append(nil, "doomed/", i%2, "/", i)})
+			r.must(err)
+		}
+		r.promote()
+		r.until(r.standby.machines[2], "get a vote", func() bool {
+			return !slices.ContainsFunc(r.order(east, region.Order{Verb: region.Status}).Replicas, func(m region.Replica) bool { return m.Role != region.Voter })
+		})
+		ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
+		defer cancel()
+		var deletions sync.WaitGroup
+		for half := range 2 {
+			deletions.Go(func() {
+				_, _ = kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: fmt.Append(nil, "doomed/", half), RangeEnd: fmt.Append(nil, "doomed/", half+1)}) // only the pause is judged
+			})
+		}
+		var fault error
+		if pause := longestGap(ctx, east); pause > longestPause {
+			fault = fmt.Errorf("writes paused for %v", pause)
+		}
+		deletions.Wait()
+		knownbug.FailsAtTimes(t, fault)
 	})
 }
