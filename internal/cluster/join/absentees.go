@@ -67,13 +67,12 @@ func (s situation) silent() (readers []state.ReadReplica) {
 		readers = s.listed().ReadReplicas
 	}
 	for _, url := range s.disk.Seed.WaitFor {
-		if !peer.Overlap([]string{url}, s.foundersURLs()) { // a founder is heard as such
-			readers = append(readers, state.ReadReplica{URL: url})
-		}
+		readers = append(readers, state.ReadReplica{URL: url})
 	}
+	founders := s.foundersURLs()
 	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool {
 		_, heard := s.claims[r.URL]
-		return heard
+		return heard || peer.Overlap([]string{r.URL}, founders) // a founder is heard as such
 	})
 }
 
