@@ -240,6 +240,9 @@ func TestPlannedSwitchAndBackKeepWritesLeasesWatchesAndTokens(t *testing.T) {
 			}
 			s.matches(s.region(s.east, "status", "--check"), `The primary is east`, `west +replica-4 +read replica`)
 		})
+		if s.givenUp.Load() > 0 {
+			t.Error("a client gave its lease up in a switch with crashes")
+		}
 	})
 
 	last := s.save(clients[0], "/app/counted")
