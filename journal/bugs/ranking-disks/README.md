@@ -20,6 +20,7 @@
 | [accept-seals-a-file-that-lacks-writes](accept-seals-a-file-that-lacks-writes.md) | `accept` sealed a file that lacked writes of its log | fixed |
 | [accept-takes-the-older-copy](accept-takes-the-older-copy.md) | `accept` took the older of two disks in a directory | fixed |
 | [accepted-founder-ignores-newer-disks](accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks | replaced |
+| [accepted-founders-wait-for-themselves](accepted-founders-wait-for-themselves.md) | The accepted disks of a failed promotion waited for themselves | fixed |
 | [accepted-read-replica-does-not-call](accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes | fixed |
 | [founders-yield-one-by-one](founders-yield-one-by-one.md) | A repeated promotion founded from the worst disk | fixed |
 | [hung-disk-blocks-a-promotion](hung-disk-blocks-a-promotion.md) | One hung disk blocked a forced promotion | fixed |

@@ -8,6 +8,7 @@
 |---|---|---|
 | [absent-undialled-voter](absent-undialled-voter.md) | A voter that missed healings, and cannot be dialled, does not link to the new disks | fixed |
 | [absent-voter-ignores-new-voters](absent-voter-ignores-new-voters.md) | A voter that missed changes of members could not use the new voters | fixed |
+| [drains-at-once-take-the-majority](drains-at-once-take-the-majority.md) | Drains that started together took the majority | fixed |
 | [lagging-replica-lists-a-voter-too-soon](lagging-replica-lists-a-voter-too-soon.md) | A lagging replica listed a voter before a restarted majority would count it | fixed |
 | [leader-removes-itself-in-a-network-blip](leader-removes-itself-in-a-network-blip.md) | Removing the leader of two during a short cut stopped the store for good | fixed |
 | [leader-removes-itself-then-crash](leader-removes-itself-then-crash.md) | A leader's own removal was reported before the others would count it | fixed |
@@ -15,7 +16,10 @@
 | [missed-removal-beside-the-first-release](missed-removal-beside-the-first-release.md) | A voter that missed a removal did not resume beside the first release | replaced |
 | [no-healing-after-an-exchange-of-volumes](no-healing-after-an-exchange-of-volumes.md) | A machine does not heal after an exchange of volumes | open |
 | [read-replica-loses-its-way-after-moves](read-replica-loses-its-way-after-moves.md) | A read replica lost its way after the voters had moved | fixed |
+| [read-replica-misses-registration-and-promotion](read-replica-misses-registration-and-promotion.md) | A read replica that missed both the registration and a forced promotion never served again | fixed |
+| [reverted-sole-voter-misses-a-switch](reverted-sole-voter-misses-a-switch.md) | A sole voter that was reverted to before its standby was registered served alone | fixed |
 | [shrink-to-one-voter-stuck-for-good](shrink-to-one-voter-stuck-for-good.md) | A crash while two voters became one stopped the store for good | fixed |
 | [swapped-file-lists-a-change-too-soon](swapped-file-lists-a-change-too-soon.md) | A replica that swapped in a file listed a change of voters too soon | fixed |
+| [turning-back-doubts-an-absent-voter](turning-back-doubts-an-absent-voter.md) | A voter that was down while a switch was turned back gave up its disk | fixed |
 | [voters-on-rotated-volumes-stay-down](voters-on-rotated-volumes-stay-down.md) | Voters on rotated volumes stayed down | fixed |
 | [waiting-voter-is-shown-as-a-learner](waiting-voter-is-shown-as-a-learner.md) | A voter that waited for a majority was shown as a learner | fixed |

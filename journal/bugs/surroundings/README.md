@@ -20,5 +20,6 @@
 | [second-process-without-the-lock-file](second-process-without-the-lock-file.md) | A second process got onto a data directory whose lock file was gone | fixed |
 | [sigterm-cuts-streamed-scans](sigterm-cuts-streamed-scans.md) | SIGTERM cut streamed scans and backups after 200 ms | fixed |
 | [stuck-transfer-raises-no-alert](stuck-transfer-raises-no-alert.md) | A replica with no room for its snapshot raised no alert | fixed |
+| [systemd-gives-up-restarting](systemd-gives-up-restarting.md) | The systemd unit would give up restarting a replica | fixed |
 | [txn-of-many-puts-gets-a-wrong-reply](txn-of-many-puts-gets-a-wrong-reply.md) | A transaction of 256 or more puts got a wrong reply, or crashed its replica | fixed |
 | [archive-disk-at-a-start](archive-disk-at-a-start.md) | A failed archive disk kept its replica down | fixed |
