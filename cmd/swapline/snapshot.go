@@ -112,11 +112,17 @@ type snapshotExportCommand struct {
 
 func (c *snapshotExportCommand) Run(ctx context.Context) error {
 	const etcdQuota = 2 << 30 // by default
-	mark, size, err := backup.Export(ctx, c.File, c.Target, backup.Options{SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone})
+	var limits int
+	mark, size, err := backup.Export(ctx, c.File, c.Target, backup.Options{
+		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone, NoteLimits: func(count int) { limits = count },
+	})
 	if err != nil {
 		return fmt.Errorf("cannot export %s: %w", c.File, err)
 	}
 	fmt.Printf("Exported revision %d to %s, in %d bytes.\n", mark.Revision, c.Target, size)
+	if limits > 0 {
+		fmt.Fprintf(os.Stderr, "It lacks the store's quotas, caps and rate limits (%d), since etcd has none. Set them again if you import it into Swapline.\n", limits)
+	}
 	if size > etcdQuota*3/4 {
 		fmt.Fprintln(os.Stderr, "Start etcd with a --quota-backend-bytes well above that size, or it will refuse writes. Its default is 2 GiB.")
 	}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,20 +44,31 @@ func TestACopyThatTheManualServesKeepsItsLeasedKeys(t *testing.T) {
 			mirror := exec.CommandContext(t.Context(), "etcdctl", "--endpoints", n.ClientURL, "make-mirror", live.ClientURL)
 			s.must(mirror.Start())
 			t.Cleanup(func() { _ = mirror.Wait() }) // it never exits by itself
-			has := func(key, want string) func() error {
+			has := func(at *node, key, want string) func() error {
 				return func() error {
-					if got, err := s.tryGet(live, key, false); err != nil || got != want {
-						return fmt.Errorf("the live cluster has %s=%q (%w)", key, got, err)
+					if got, err := s.tryGet(at, key, false); err != nil || got != want {
+						return fmt.Errorf("it has %s=%q (%w)", key, got, err)
 					}
 					return nil
 				}
 			}
-			s.eventually("the keys are back", has("config", "good"))
+			s.eventually("the keys are back", has(live, "config", "good"))
 			time.Sleep((ttl + 4) * time.Second)
 			s.expect(leaseKey(lease), "held", live, n)
 
 			s.succeeds(copied.command(n, "leases", "release"))
-			s.eventually("the lease ends", func() error { return copied.ended(n, lease) })
+			s.eventually("the lease ends", has(n, leaseKey(lease), ""))
 		})
+	}
+}
+
+func TestAnExportSaysThatItLeavesQuotasBehind(t *testing.T) {
+	s := start(t, 1)
+	for _, command := range []string{"quota set k/ --keys 5", "rate set k/ --writes 5"} {
+		s.succeeds(s.command(s.Node(0), strings.Fields(command)...))
+	}
+	output, err := exec.Command(clustertest.Binary(t), "snapshot", "export", s.saveBackup(s.Node(0)), filepath.Join(t.TempDir(), "etcd.db")).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "quotas, caps and rate limits (2)") {
+		t.Errorf("%v: %s", err, output)
 	}
 }

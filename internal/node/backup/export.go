@@ -19,6 +19,7 @@ import (
 
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -55,6 +56,11 @@ func Export(ctx context.Context, path, target string, opts Options) (mark backen
 	defer func() { err = errors.Join(err, image.Close()) }()
 	if mark = image.Mark(); mark.Index == 0 {
 		return mark, 0, errBlank
+	}
+	if limits, err := quota.Count(image); err != nil {
+		return mark, 0, err
+	} else if opts.NoteLimits != nil {
+		opts.NoteLimits(limits)
 	}
 	draft := filepath.Join(work, "db")
 	if size, err = writeEtcdImage(ctx, image, draft); err != nil {

@@ -44,6 +44,8 @@ type Options struct {
 	Store state.StoreID
 	// LastStateOf, if set, is a data directory of etcd for [ConfirmLast].
 	LastStateOf string
+	// NoteLimits, if set, is told how many quotas, caps and rate limits an export leaves behind.
+	NoteLimits func(count int)
 	// Advance, if set, applies later changes to the file's state.
 	Advance func(context.Context, *backend.Handle) error
 }

@@ -61,6 +61,16 @@ func Survey(r backend.Counter, spend func(size int) error) (uses []QuotaUse, err
 	return uses, nil
 }
 
+// Count returns how many quotas, caps and rate limits there are.
+func Count(r backend.Reader) (count int, err error) {
+	for _, family := range []string{quotaKeys, capKeys, rateKeys} {
+		if err := eachStored(r, family, func([]byte, int64, int64) error { count++; return nil }); err != nil {
+			return 0, err
+		}
+	}
+	return count, nil
+}
+
 // Caps returns every cap.
 func Caps(r backend.Reader) (caps []Cap, err error) {
 	err = eachStored(r, capKeys, func(user []byte, leases, watches int64) error {
