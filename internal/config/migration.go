@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -45,6 +46,13 @@ func (m Migration) OpenSource() (source etcd.Settings, err error) {
 		if source.TLS, err = (transport.TLSInfo{TrustedCAFile: m.MigrateCACert, CertFile: m.MigrateCert, KeyFile: m.MigrateKey}).ClientConfig(); err != nil {
 			return source, fmt.Errorf("TLS for etcd (--migrate-cacert and its companions): %w", err)
 		}
+	}
+	if m.MigrateCert != "" {
+		pair, err := tls.LoadX509KeyPair(m.MigrateCert, m.MigrateKey)
+		if err != nil {
+			return source, fmt.Errorf("--migrate-cert and --migrate-key: %w", err)
+		}
+		source.CertifiedUser = pair.Leaf.Subject.CommonName
 	}
 	if m.MigratePasswordFile != "" {
 		password, err := os.ReadFile(m.MigratePasswordFile)

@@ -115,16 +115,16 @@ func (p *proxy) call(ctx context.Context, request proto.Message) (etcd.Reply, er
 
 // mayLockOut reports whether a request changes how this cluster must log in to etcd. Without a login, no keep-alive gets there.
 func (p *proxy) mayLockOut(request proto.Message) bool {
-	own := p.opts.Source.User
+	own, certified := p.opts.Source.User, p.opts.Source.CertifiedUser
 	switch request := request.(type) {
 	case *pb.AuthEnableRequest:
 		return !etcd.Authenticates(p.record.Load().Rights)
 	case *pb.AuthUserChangePasswordRequest:
 		return request.Name == own
 	case *pb.AuthUserDeleteRequest:
-		return request.Name == own
+		return request.Name == cmp.Or(own, certified)
 	case *pb.AuthUserRevokeRoleRequest:
-		return request.Name == own && request.Role == "root"
+		return request.Name == cmp.Or(own, certified) && request.Role == "root"
 	}
 	return false
 }
@@ -181,10 +181,15 @@ func (p *proxy) authorize(c state.Credential, request proto.Message) error {
 	return state.Authorize(view, c, request)
 }
 
-// copyEffect returns once the mirror has what a request has changed besides keys and leases.
+// copyEffect returns once the mirror has what a request has changed besides keys and leases, and etcd's leader has a revocation.
 func (p *proxy) copyEffect(ctx context.Context, request proto.Message) error {
 	if compaction, ok := request.(*pb.CompactionRequest); ok {
 		return p.compact(ctx, compaction.Revision)
+	}
+	if revocation, ok := request.(*pb.LeaseRevokeRequest); ok {
+		// The leader of etcd 3.7 renews a lease until it has applied the revocation itself. It answers this only then.
+		_, err := p.etcd.GrantedTTLs(ctx, []int64{revocation.ID})
+		return err
 	}
 	if !strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
 		return nil

@@ -112,3 +112,24 @@ func TestARevokedRightIsCopiedThoughRolesKeepChanging(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestTheUserThatTheMigrationsCertificateNamesIsKeptUntilTheCut(t *testing.T) {
+	const user = "swapline-lab"
+	m := newMove(t, cluster.Options{Size: 1, TLS: true})
+	old, cert := m.client(m.etcd), m.etcd.CAFile()
+	m.ok(old.UserAddWithOptions(m.ctx, user, "", &clientv3.UserAddOptions{NoPassword: true}))
+	m.ok(old.UserGrantRole(m.ctx, user, "root"))
+	m.addUsers(old)
+	m.etcd.KillAll()
+	m.check(m.etcd.Node(0).StartWith([]string{"--client-cert-auth", "--trusted-ca-file=" + cert}, nil))
+	m.follow(1, "--migrate-cacert="+cert, "--migrate-cert="+cert, "--migrate-key="+filepath.Join(filepath.Dir(cert), "key.pem"))
+	root := m.client(m.ours, "root", "r")
+	_, revoking := root.UserRevokeRole(m.ctx, user, "root")
+	_, deleting := root.UserDelete(m.ctx, user)
+	for _, err := range []error{revoking, deleting} {
+		if !strings.Contains(fmt.Sprint(err), "after the cut") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	m.ok(root.Put(m.ctx, "k", ""))
+}

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -30,7 +29,7 @@ import (
 // Promises: move-2.
 func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 	load := torture.Load{Seed: 1, Rate: 400, Ballast: 2 << 20, BallastRate: 50}
-	m := newMove(t, cluster.Options{Size: 3})
+	m := newMove(t, cluster.Options{Size: 3, Proxy: true})
 	m.ours = clustertest.Start(t, cluster.Options{Size: 3, Flags: torture.ShortLog(load), NodeFlags: func(index int) []string {
 		if index >= 3 { // a read replica needs no settings
 			return nil
@@ -61,63 +60,32 @@ func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 		m.requireEtcdGoesOnWithout(n)
 		n.Resume()
 	}
-	expiredBefore := m.leasesExpiredBy(leader)
 	leader.Pause()
 	m.requireEtcdGoesOnWithout(leader)
-	exposed := m.etcdsLeases()
-	leader.Resume()
+	m.resumeUnheard(leader)
 	m.check(m.etcd.WaitHealthy(m.ctx))
 	m.eventually(func() error { return m.run(true, "Both have", "check") })
-	expired := m.leasesExpiredBy(leader) - expiredBefore
-	spared := m.etcdsLeases()
-	exposed = slices.DeleteFunc(exposed, func(id int64) bool { return slices.Contains(spared, id) })
 	m.cut()
 	m.etcd.KillAll()
 	time.Sleep(2 * time.Second)
 
 	m.check(clients.Finish(m.ctx))
-	report := m.checkExcusing(path, exposed, expired)
+	report, err := torture.Check(path)
+	m.check(err)
 	if t.Log(report); !report.Passed() || report.Counts[history.Writes] < 100 || report.Counts[history.Renewals] == 0 {
 		t.Error("a promise was broken, or little was checked")
 	}
 }
 
-// leasesExpiredBy counts the leases that a member of etcd has ended by its own timers.
-func (m *move) leasesExpiredBy(n *cluster.Node) int {
-	count, err := n.Metric(m.ctx, "etcd_debugging_server_lease_expired_total")
-	m.check(err)
-	return int(count)
-}
-
-func (m *move) etcdsLeases() (ids []int64) {
-	leader, err := m.etcd.Leader(m.ctx)
-	m.check(err)
-	reply, err := pb.NewLeaseClient(leader.Conn()).LeaseLeases(m.ctx, &pb.LeaseLeasesRequest{})
-	m.check(err)
-	for _, lease := range reply.Leases {
-		ids = append(ids, lease.ID)
-	}
-	return ids
-}
-
-// checkExcusing checks a history in which a deposed leader of etcd resumed. By its old timers, that may end leases which its
-// successor has renewed. So those that went between then and the cut may end early, but no more of them than it says it has expired.
-func (m *move) checkExcusing(path string, exposed []int64, expired int) *history.Report {
-	recorded, err := history.Load(path)
-	m.check(err)
-	report := history.Check(recorded)
-	early := report.Broken[history.LeasesLast]
-	if m.t.Logf("the resumed leader expired %d of the %d leases that went", expired, len(exposed)); early == nil || early.Count > expired {
-		return report
-	}
-	m.t.Logf("%d ended early", early.Count)
-	for _, id := range exposed {
-		recorded.Records = append(recorded.Records, &history.Record{Outcome: history.Unknown, Lease: &history.Lease{Verb: history.Revoke, ID: id}})
-	}
-	if history.Check(recorded).Broken[history.LeasesLast] == nil {
-		delete(report.Broken, history.LeasesLast)
-	}
-	return report
+// resumeUnheard resumes a deposed leader of etcd. It answers its clients at once, but its peers do not
+// hear the revocations that it may send by its old timers, which etcd would obey with no replica about.
+func (m *move) resumeUnheard(deposed *cluster.Node) {
+	m.etcd.SetLinks([]*cluster.Node{deposed}, m.etcd.Others(deposed), cluster.Link{Cut: cluster.Reset})
+	deposed.Resume()
+	time.Sleep(3 * time.Second)
+	deposed.Kill() // which empties its queues
+	m.etcd.Heal()
+	m.check(deposed.Start())
 }
 
 func (m *move) requireEtcdGoesOnWithout(paused *cluster.Node) {

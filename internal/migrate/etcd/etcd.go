@@ -61,6 +61,8 @@ type Settings struct {
 	TLS *tls.Config
 	// User has the root role. It is empty if authentication is off, or the certificate names such a user.
 	User, Password string
+	// CertifiedUser is the one that the certificate names, if there is one.
+	CertifiedUser string
 }
 
 // A Cluster is an etcd. It sends each call to one member, and stays with that one while it answers.

@@ -24,3 +24,5 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [restore-with-the-same-last-changes](restore-with-the-same-last-changes.md) | The mirror followed a restored etcd whose last changes were the same | fixed |
 | [key-changed-twice](key-changed-twice.md) | A revision that changed a key twice was taken for a restore | fixed |
 | [half-a-fence](half-a-fence.md) | Half of a fence lost writes on a member of etcd 3.5, or was left for good | open in part |
+| [certificates-user-could-be-deleted](certificates-user-could-be-deleted.md) | The user of the migration's certificate could be deleted | fixed |
+| [revoked-lease-is-renewed](revoked-lease-is-renewed.md) | A revoked lease was renewed before the cut | fixed |
