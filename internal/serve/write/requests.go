@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
@@ -38,12 +39,19 @@ func (r *Requests) Commit(ctx context.Context, c state.Credential, req proto.Mes
 	if err != nil {
 		return nil, err
 	}
-	command.Bound(r.Store.Version().OrOldest())
+	version := r.Store.Version().OrOldest()
+	command.Bound(version)
 	result := r.Path.Commit(ctx, command)
 	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {
 		if r.Store.Backend.AwaitSwept(ctx, compact.Revision) != nil {
 			return nil, route.ErrUnknown
 		}
+	}
+	if txn, ok := req.(*pb.TxnRequest); ok && version < compat.Fifth && result.Err == nil {
+		if reply, ok := state.MendOverrun(txn, &result); ok {
+			return reply, nil
+		}
+		return nil, route.ErrUnknown
 	}
 	return result.Message(), result.Err
 }

@@ -12,4 +12,4 @@
 
 **Test.** `TestTransactionOfManyPutsNamesItsBranchAndAnswersEach` failed at 256 puts without the fix. The script that showed the bug passes.
 
-**Not mended.** A leader of f7ed10af still packs the number, and a replica cannot tell 600 from 88 in what it is sent. The changelog says to keep such transactions until the upgrade is over.
+**Not mended.** A leader of f7ed10af still packs the number. [An upgraded replica mends that](old-leaders-reply-to-many-puts.md), but the others do not, so the changelog says to keep such transactions until the upgrade is over.
