@@ -9,8 +9,13 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/rpc"
 )
+
+var errKeepEndpoints = status.Error(codes.FailedPrecondition,
+	"swapline: only one read replica is fit while another restarts; keep your endpoints, or ask on a new connection")
 
 // discovers reports whether MemberList names read replicas here, since clients take their endpoints from it.
 // Voters of the third release could not say which there are. A replica with no file knows no version,
@@ -28,6 +33,9 @@ func (s *server) endpoints(ctx context.Context) (members []*pb.Member, _ error) 
 	cards, err := s.replica.Census().Endpoints(ctx, host)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if call := rpc.StreamOf(ctx); clients.SyncsEndpoints(call) && s.replica.Census().Strands(cards) && !call.JustConnected() {
+		return nil, errKeepEndpoints
 	}
 	for _, c := range cards {
 		members = append(members, &pb.Member{ID: c.ID, Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs})

@@ -53,17 +53,21 @@ type Options struct {
 	Below func() []Card
 	// Ask returns the other members' answers from [Census.ServeBranch], or the upstream's from [Census.Serve].
 	Ask func(context.Context) ([][]byte, error)
+	// Tell takes a farewell to the upstream's [Census.Serve], if it can.
+	Tell func(context.Context, []byte)
 }
 
 // A Census keeps the latest account of all replicas.
 type Census struct {
 	Options
-	taking wait.Mutex
-	latest atomic.Pointer[account]
+	taking    wait.Mutex
+	latest    atomic.Pointer[account]
+	farewells farewells
 }
 
 type account struct {
 	cards []Card // nil until one has succeeded
+	gone  []Card
 	tried time.Time
 }
 
@@ -83,11 +87,11 @@ func (c *Census) All(ctx context.Context) ([]Card, error) {
 	defer c.taking.Unlock()
 	last := c.latest.Load()
 	if time.Since(last.tried) > freshFor {
-		cards, err := c.take(ctx)
+		taken, err := c.take(ctx)
 		if err != nil {
-			cards = last.cards
+			taken = *last
 		}
-		last = &account{cards, time.Now()}
+		taken.tried, last = time.Now(), &taken
 		c.latest.Store(last)
 	}
 	if last.cards == nil {
@@ -98,8 +102,8 @@ func (c *Census) All(ctx context.Context) ([]Card, error) {
 
 // ReadReplicas takes a new census, and returns the other read replicas that have an address.
 func (c *Census) ReadReplicas(ctx context.Context) (found []Card) {
-	cards, _ := c.take(ctx) // a replica that cannot be asked leaves out its branch
-	for _, card := range distinct(slices.Concat(c.Branch(), cards))[1:] {
+	taken, _ := c.take(ctx) // a replica that cannot be asked leaves out its branch
+	for _, card := range distinct(slices.Concat(c.Branch(), taken.cards))[1:] {
 		if card.ReadReplica && len(card.PeerURLs) > 0 {
 			found = append(found, card)
 		}
@@ -107,14 +111,14 @@ func (c *Census) ReadReplicas(ctx context.Context) (found []Card) {
 	return found
 }
 
-func (c *Census) take(ctx context.Context) ([]Card, error) {
+func (c *Census) take(ctx context.Context) (account, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeLimit) // others share the result
 	defer cancel()
 	answers, err := c.Ask(ctx)
-	all := []Card{}
+	all := account{cards: []Card{}}
 	for _, answer := range answers {
-		cards, malformed := Decode(answer)
-		all, err = append(all, cards...), errors.Join(err, malformed)
+		cards, gone, malformed := decode(answer)
+		all.cards, all.gone, err = append(all.cards, cards...), append(all.gone, gone...), errors.Join(err, malformed)
 	}
 	return all, err
 }
@@ -129,16 +133,23 @@ func distinct(cards []Card) []Card {
 	})
 }
 
-// Serve answers a downstream.
-func (c *Census) Serve(ctx context.Context, _ []byte) ([]byte, error) {
+// Serve answers a downstream, or takes a farewell, which goes on up to a member.
+func (c *Census) Serve(ctx context.Context, farewell []byte) ([]byte, error) {
+	if len(farewell) > 0 {
+		cards, err := Decode(farewell)
+		for _, card := range cards {
+			c.passOn(ctx, card)
+		}
+		return nil, err
+	}
 	cards, err := c.All(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return Encode(cards), nil
+	return encode(cards, c.gone()), nil
 }
 
 // ServeBranch answers another member.
 func (c *Census) ServeBranch(context.Context, []byte) ([]byte, error) {
-	return Encode(c.Branch()), nil
+	return encode(c.Branch(), c.farewells.recent()), nil
 }

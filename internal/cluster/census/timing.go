@@ -15,3 +15,11 @@ const (
 	// takeLimit outlasts a member's wait for a silent one.
 	takeLimit = 2 * time.Second
 )
+
+// For farewells.go.
+const (
+	// restartTime outlasts the reboot of a machine.
+	restartTime = 15 * time.Minute
+	// farewellLimit is the most that a silent upstream adds to a stop.
+	farewellLimit = 300 * time.Millisecond
+)

@@ -9,30 +9,37 @@ import (
 )
 
 // Encode returns cards as a peer gets them.
-func Encode(cards []Card) []byte {
-	var message censuspb.Cards
-	for _, c := range cards {
-		message.Cards = append(message.Cards, &censuspb.Card{
+func Encode(cards []Card) []byte { return encode(cards, nil) }
+
+func encode(cards, gone []Card) []byte {
+	toMessage := func(c Card) *censuspb.Card {
+		return &censuspb.Card{
 			Id: c.ID, Name: text(c.Name), Zone: text(c.Zone), PeerUrls: each(c.PeerURLs, text), ClientUrls: each(c.ClientURLs, text),
 			ReadReplica: c.ReadReplica, Prefixes: each(c.Prefixes, func(p string) []byte { return []byte(p) }), Fit: c.Fit, Watches: int64(c.Watches),
-		})
+		}
 	}
-	encoded, _ := proto.Marshal(&message) // only invalid text could fail
+	encoded, _ := proto.Marshal(&censuspb.Cards{Cards: each(cards, toMessage), Gone: each(gone, toMessage)}) // only invalid text could fail
 	return encoded
 }
 
 // Decode is the inverse of Encode.
 func Decode(encoded []byte) ([]Card, error) {
+	cards, _, err := decode(encoded)
+	return cards, err
+}
+
+func decode(encoded []byte) (cards, gone []Card, _ error) {
 	var message censuspb.Cards
 	if err := proto.Unmarshal(encoded, &message); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return each(message.Cards, func(c *censuspb.Card) Card {
+	toCard := func(c *censuspb.Card) Card {
 		return Card{
 			ID: c.Id, Name: c.Name, Zone: c.Zone, PeerURLs: c.PeerUrls, ClientURLs: c.ClientUrls,
 			ReadReplica: c.ReadReplica, Prefixes: each(c.Prefixes, func(p []byte) string { return string(p) }), Fit: c.Fit, Watches: int(c.Watches),
 		}
-	}), nil
+	}
+	return each(message.Cards, toCard), each(message.Gone, toCard), nil
 }
 
 // text keeps one replica's odd setting from spoiling the message that has all cards.

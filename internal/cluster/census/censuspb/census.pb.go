@@ -25,8 +25,10 @@ const (
 
 // Cards answers CallBranch and CallCensus, and goes up a feed with its acknowledgements.
 type Cards struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cards         []*Card                `protobuf:"bytes,1,rep,name=cards,proto3" json:"cards,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cards []*Card                `protobuf:"bytes,1,rep,name=cards,proto3" json:"cards,omitempty"`
+	// Read replicas that have lately said that they are stopping. Only answers have them.
+	Gone          []*Card `protobuf:"bytes,2,rep,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (*Cards) Descriptor() ([]byte, []int) {
 func (x *Cards) GetCards() []*Card {
 	if x != nil {
 		return x.Cards
+	}
+	return nil
+}
+
+func (x *Cards) GetGone() []*Card {
+	if x != nil {
+		return x.Gone
 	}
 	return nil
 }
@@ -180,9 +189,10 @@ var File_internal_cluster_census_censuspb_census_proto protoreflect.FileDescript
 
 const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/census/censuspb/census.proto\x12\x0fswapline.census\"4\n" +
+	"-internal/cluster/census/censuspb/census.proto\x12\x0fswapline.census\"_\n" +
 	"\x05Cards\x12+\n" +
-	"\x05cards\x18\x01 \x03(\v2\x15.swapline.census.CardR\x05cards\"\xe7\x01\n" +
+	"\x05cards\x18\x01 \x03(\v2\x15.swapline.census.CardR\x05cards\x12)\n" +
+	"\x04gone\x18\x02 \x03(\v2\x15.swapline.census.CardR\x04gone\"\xe7\x01\n" +
 	"\x04Card\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -214,11 +224,12 @@ var file_internal_cluster_census_censuspb_census_proto_goTypes = []any{
 }
 var file_internal_cluster_census_censuspb_census_proto_depIdxs = []int32{
 	1, // 0: swapline.census.Cards.cards:type_name -> swapline.census.Card
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: swapline.census.Cards.gone:type_name -> swapline.census.Card
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_census_censuspb_census_proto_init() }
