@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -10,8 +11,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/migrate"
 	"github.com/swapline/swapline/internal/revert"
 )
 
@@ -84,6 +90,9 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 		defer client.Close()
 		plan.Present, err = revert.Present(ctx, client.ActiveConnection(), plan.Prefix)
 	}
+	if err == nil && plan.Write {
+		plan.BeforeCut, err = beforeCut(ctx, client.ActiveConnection())
+	}
 	switch plan.Seen = cmp.Or(plan.Seen, plan.Present); {
 	case !overdue.Stop():
 		return fmt.Errorf("no replica answered at --endpoints within %v", c.Timeout)
@@ -95,6 +104,22 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("--seen must be from %d to %d", plan.To, plan.Present)
 	}
 	return forOperator(runRevert(ctx, client.ActiveConnection(), plan))
+}
+
+// beforeCut reports whether the cluster passes its writes on to etcd. One that never did has no migration to report on.
+func beforeCut(ctx context.Context, conn grpc.ClientConnInterface) (bool, error) {
+	order, _ := json.Marshal(migrate.Order{Verb: migrate.Status}) // it always encodes
+	var reply wrapperspb.BytesValue
+	switch err := conn.Invoke(ctx, api.OrderMigration, wrapperspb.Bytes(order), &reply); status.Code(err) {
+	case codes.OK:
+	case codes.FailedPrecondition, codes.Unimplemented:
+		return false, nil
+	default:
+		return false, err
+	}
+	var report migrate.Report
+	err := json.Unmarshal(reply.Value, &report)
+	return report.Serves() && !report.Done(), err
 }
 
 // runRevert prints a line for each key, and then what to do next.

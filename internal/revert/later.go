@@ -51,7 +51,7 @@ func (l *laterChanges) receive(ctx context.Context) (err error) {
 	if l.stream == nil {
 		ctx, l.cancel = context.WithCancel(ctx)
 	}
-	defer time.AfterFunc(patience, l.cancel).Stop()
+	defer time.AfterFunc(tryLimit, l.cancel).Stop()
 	if l.stream == nil {
 		if l.stream, err = l.client.Watch(ctx, anySize); err == nil {
 			go l.ask(ctx, l.stream, l.through+1)

@@ -31,6 +31,8 @@ type Plan struct {
 	Seen    int64  // the revision that it is compared with
 	Present int64  // the store's revision
 	Write   bool   // or else only report
+	// BeforeCut is set while a migration passes writes on to etcd.
+	BeforeCut bool
 }
 
 // An Action is what one key needs.

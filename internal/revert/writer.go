@@ -20,6 +20,9 @@ const rememberedLeases = 1 << 16
 var errSilent = errors.New("a replica has not answered a write for a minute, and may still apply it: " +
 	"find that replica with `swapline status`, and end its process before you go on")
 
+var errEtcdInDoubt = errors.New("a write got no answer, and a member of etcd that hangs may still apply it: " +
+	"see that every member answers or has ended before you go on")
+
 // A writer undoes changes, on any number of goroutines.
 type writer struct {
 	kv     pb.KVClient
@@ -176,6 +179,8 @@ func (w *writer) try(ctx context.Context, changes []*Change) (*pb.TxnResponse, e
 	reply, err := w.kv.Txn(ctx, txn, anySize)
 	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent
+	} else if overdue != nil && w.plan.BeforeCut && status.Code(err) == codes.Unavailable && !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		err = errEtcdInDoubt // unlike a replica's, its silence ends the call
 	}
 	return reply, err
 }

@@ -91,3 +91,43 @@ func TestRevertSpendsARateLimitOnItsWrites(t *testing.T) {
 	s.must(plan.Run(ctx, &oneTxnInTwo{ClientConnInterface: client.ActiveConnection()}, func(revert.Change) error { return nil }))
 	s.expect("/app/key", "old", n)
 }
+
+func TestRevertBeforeACutRecreatesNoKeyTwice(t *testing.T) {
+	s := start(t, 1)
+	n, ctx := s.Node(0), s.within(patience)
+	client := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
+	good := s.put(n, "/app/key", "old")
+	s.succeeds(client.Delete(ctx, "/app/key"))
+	plan := revert.Plan{Prefix: []byte("/app/"), To: good, Seen: good + 1, Present: good + 1, Write: true, BeforeCut: true}
+	conn := &losesATxn{ClientConnInterface: client.ActiveConnection(), meanwhile: func() error { return nil }}
+	s.matches(fmt.Sprint(plan.Run(ctx, conn, func(revert.Change) error { return nil })), "may still apply it")
+	s.expect("/app/key", "", n)
+}
+
+// hangsAWatch gives its first watch no response.
+type hangsAWatch struct {
+	grpc.ClientConnInterface
+	hung atomic.Bool
+}
+
+func (c *hangsAWatch) NewStream(ctx context.Context, kind *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := c.ClientConnInterface.NewStream(ctx, kind, method, options...)
+	if err == nil && strings.HasSuffix(method, "/Watch") && !c.hung.Swap(true) {
+		stream = deafStream{stream}
+	}
+	return stream, err
+}
+
+type deafStream struct{ grpc.ClientStream }
+
+func (deafStream) SendMsg(any) error { return nil }
+
+// Promises: restore-9.
+func TestRevertLeavesAReplicaThatHangsWithItsWatch(t *testing.T) {
+	s := start(t, 1)
+	n := s.Node(0)
+	client := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
+	plan := revert.Plan{Prefix: []byte("/app/"), To: s.put(n, "/app/key", "old"), Seen: s.put(n, "/app/key", "bad"), Present: s.put(n, "/other", ""), Write: true}
+	s.must(plan.Run(s.within(patience), &hangsAWatch{ClientConnInterface: client.ActiveConnection()}, func(revert.Change) error { return nil }))
+	s.expect("/app/key", "old", n)
+}

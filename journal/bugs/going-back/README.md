@@ -18,3 +18,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [leases-end-in-a-copy](leases-end-in-a-copy.md) | Leases ended in a copy, and `make-mirror` deleted live keys | fixed |
 | [revert-starves-under-a-rate-limit](revert-starves-under-a-rate-limit.md) | `revert` starved itself under a rate limit | fixed |
 | [export-drops-quotas](export-drops-quotas.md) | An export left quotas behind, and did not say so | fixed |
+| [revert-and-a-hung-replica](revert-and-a-hung-replica.md) | `revert` waited for a hung watch, and passed over a hung member of etcd | fixed |
