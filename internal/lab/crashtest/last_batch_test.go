@@ -29,7 +29,7 @@ func TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside(t *testing.T) {
 	absent := r.other(r.victim)
 	absent.Kill()
 	r.write(leader, 1, 0)
-	time.Sleep(time.Second) // until all is marked
+	time.Sleep(time.Second)                                     // until all is marked
 	value := bytes.Repeat([]byte("saved at the very end"), 100) // so that whole sectors are lost
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
