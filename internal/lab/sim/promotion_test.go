@@ -107,7 +107,8 @@ func TestForcedPromotionDoesNotGiveUpAStoppedReplica(t *testing.T) {
 	playStory(t, 3, func(o operator) {
 		r := o.startRegions()
 		last, west := r.stagger(), r.standby.machines
-		r.crash(west[0])
+		r.must(west[0].Terminate(r.ctx))
+		time.Sleep(5 * time.Second) // until its machine refuses every call
 		r.requireRefusal(west[1], west[0])
 		r.start(west[0])
 		r.forceAll()
