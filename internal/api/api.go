@@ -148,6 +148,7 @@ type server struct {
 	clientCertAuth bool
 	streams        *streams
 	proxies        clients.Proxies
+	breakers       clients.Breakers
 	withdrawals    *withdrawals
 	observer       observer
 	stopping       atomic.Bool

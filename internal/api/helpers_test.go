@@ -3,15 +3,12 @@ package api_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -60,7 +57,6 @@ func (h harness) clientWith(config clientv3.Config, nodes ...*cluster.Node) *cli
 		config.Endpoints = append(config.Endpoints, n.ClientURL)
 	}
 	config.Logger, config.Context = zap.NewNop(), h.ctx
-	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(repeatLateReads))
 	var client *clientv3.Client
 	h.expect("connect", h.answered(func() (err error) {
 		client, err = clientv3.New(config)
@@ -68,18 +64,6 @@ func (h harness) clientWith(config clientv3.Config, nodes ...*cluster.Node) *cli
 	}), nil)
 	h.t.Cleanup(func() { _ = client.Close() })
 	return client
-}
-
-// repeatLateReads does for a transaction that only reads what etcd's client does for a Get.
-// Either is refused if the machine stands still during its round.
-func repeatLateReads(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	txn, isTxn := request.(*pb.TxnRequest)
-	onlyReads := isTxn && !slices.ContainsFunc(slices.Concat(txn.Success, txn.Failure), func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil })
-	for tries := 1; ; tries++ {
-		if err := invoke(ctx, method, request, reply, conn, options...); !onlyReads || !errors.Is(err, rpctypes.ErrGRPCTimeout) || tries == 5 {
-			return err
-		}
-	}
 }
 
 // throughSwap runs change while the node is paused, and returns once the node has installed a file that has it.

@@ -54,7 +54,8 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		if err := s.guard.Read(s.credential(ctx), request); err != nil {
 			return nil, err
 		}
-		return queryKeys[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
+		reply, err := queryKeys[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
+		return reply, repeatable(rpc.StreamOf(ctx), err)
 	}
 	return write[*pb.TxnResponse](ctx, s.server, request)
 }
@@ -72,5 +73,12 @@ func queryKeys[R response](ctx context.Context, s *server, request proto.Message
 		}
 		defer s.guard.EndList(&ticket)
 	}
-	return query[R](ctx, s, request, consistency)
+	reply, err := query[R](ctx, s, request, consistency)
+	if s.wouldShun(rpc.StreamOf(ctx), err) {
+		err = s.readAgain(ctx, request, func(ctx context.Context) (err error) {
+			reply, err = query[R](ctx, s, request, consistency)
+			return err
+		})
+	}
+	return reply, err
 }

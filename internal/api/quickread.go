@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,8 @@ type keyRead struct {
 	credential state.Credential
 	request    pb.RangeRequest
 	diverted   *read.Diversion
+	// again is set if its refusal is kept back, for a second round.
+	again bool
 }
 
 // quickRead takes a Range of one key, or a list as far as its round, without a goroutine.
@@ -46,7 +49,9 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) { return k.credential, &k.request }
 
 func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
-	if reply, err = signed[*pb.RangeResponse](k.server, reply, err); err != nil {
+	if reply, err = signed[*pb.RangeResponse](k.server, reply, err); k.server.wouldShun(k.call, err) {
+		k.again = true
+	} else if err != nil {
 		if state.Denies(err) { // the log names the key
 			encoded, _ := proto.Marshal(&k.request) // it was decoded
 			k.call.KeepHead(encoded)
@@ -69,11 +74,32 @@ func (k *keyRead) Proceed(consistency read.Consistency) {
 }
 
 func (k *keyRead) Deliver() {
-	if k.diverted == nil {
+	switch {
+	case k.diverted != nil:
+		go k.scan()
+	case k.again:
+		go k.repeat()
+	default:
 		k.call.Deliver()
+	}
+}
+
+func (k *keyRead) repeat() {
+	var reply *pb.RangeResponse
+	err := k.server.readAgain(k.call.Context(), &k.request, func(ctx context.Context) (err error) {
+		if !read.IsOneKey(&k.request) {
+			_, err = k.server.reads.AwaitIndex(paceOf(k.call)) // a list ends its own call, so it starts only once there is a leader
+			return err
+		}
+		reply, err = query[*pb.RangeResponse](ctx, k.server, &k.request, read.Linearizable)
+		return err
+	})
+	if err == nil && reply == nil {
+		k.scan()
 		return
 	}
-	go k.scan()
+	k.call.Hold(reply, err)
+	k.call.Deliver()
 }
 
 func (k *keyRead) scan() {

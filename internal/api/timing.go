@@ -87,3 +87,10 @@ const (
 	// insistPause lies between two tries.
 	insistPause = 20 * time.Millisecond
 )
+
+// For refusedread.go.
+const (
+	// A second read round that starts by secondRoundBy has its outcome by secondRoundEnd, which is within the 500 ms.
+	secondRoundBy  = 240 * time.Millisecond
+	secondRoundEnd = 460 * time.Millisecond
+)

@@ -46,6 +46,9 @@ type requestHead struct {
 // Client returns the address that the call came from.
 func (o *origin) Client() net.Addr { return o.conn.sock.remote }
 
+// Age returns how long ago the call began.
+func (s *Stream) Age() time.Duration { return time.Since(s.started) }
+
 // Call describes the stream to its handler.
 func (s *Stream) Call() Call {
 	call := Call{Method: s.method.name, Client: s.Client(), Stream: s, Streaming: s.streaming()}

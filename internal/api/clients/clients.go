@@ -27,6 +27,10 @@ type Profile struct {
 	MissesRefusedWatches bool
 	// ResendsWrites is set if it sends a write again after Unavailable, although that may have been applied.
 	ResendsWrites bool
+	// ResendsOnlyUnsentTxns is set if it sends a refused Range again, but a transaction only if that seems never to have left.
+	ResendsOnlyUnsentTxns bool
+	// ShunsFailingEndpoints is set if a few refusals in a row stop all its calls to an endpoint for seconds.
+	ShunsFailingEndpoints bool
 }
 
 var (
@@ -34,13 +38,13 @@ var (
 	// etcd's Go client pauses for 500 ms before a keep-alive stream (retryConnWait in its lease.go).
 	// A watch it tries again and again, and calls that had to wait go first.
 	etcdGo = Profile{
-		ReopensWatches: true, ReopensKeepAlives: true, MatchesKeepAlivesByID: true, LogsInForEachStream: true,
+		ReopensWatches: true, ReopensKeepAlives: true, MatchesKeepAlivesByID: true, LogsInForEachStream: true, ResendsOnlyUnsentTxns: true,
 		WatchRetry: 100 * time.Millisecond, KeepAliveRetry: 470 * time.Millisecond, KeepAliveTick: 500 * time.Millisecond,
 	}
 	// python-etcd3 takes a refused watch for an open one.
 	python = Profile{MissesRefusedWatches: true}
 	// After a refused watch, npm's etcd3 never sends its next create.
-	node = Profile{MissesRefusedWatches: true, ResendsWrites: true}
+	node = Profile{MissesRefusedWatches: true, ResendsWrites: true, ShunsFailingEndpoints: true}
 )
 
 // A Call has request headers.
