@@ -12,14 +12,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (
-	// A delta from a view ends soon after deltaBytes. Only a huge revision makes one of mostDeltaBytes.
-	deltaBytes     = 256 << 10
-	mostDeltaBytes = 16 << 20
+	// A delta from a view ends soon after deltaBytes.
+	deltaBytes = 256 << 10
+	// MostDeltaBytes is the most that a huge revision can make of it.
+	MostDeltaBytes = 16 << 20
 )
 
 // ErrNeedsFile means that no deltas lead on from a partial file, so that it must be replaced.
@@ -33,6 +35,8 @@ type Extract struct {
 	Send func(DeltaHead, []byte) error
 	// MayEndAt reports whether Send could complete a delta that ends at an index before the view's.
 	MayEndAt func(index uint64) bool
+	// MayHold reports whether a large delta may grow to a size. If not, Since gives [memory.ErrShort].
+	MayHold func(bytes int) bool
 }
 
 // File sends a new file.
@@ -77,8 +81,10 @@ func (x Extract) Since(ctx context.Context, have Milestone) error {
 		}
 		switch body = v.appendToDelta(body); {
 		case err != nil:
-		case len(body) > mostDeltaBytes:
+		case len(body) > MostDeltaBytes:
 			err = ErrNeedsFile
+		case len(body) > 2*deltaBytes && !x.MayHold(len(body)):
+			err = memory.ErrShort
 		case len(body) >= deltaBytes && next.Index == 0:
 			next, err = milestoneWith(x.View, have.Index, v.at.revision, x.MayEndAt)
 			next = cmp.Or(next, end)

@@ -47,8 +47,14 @@ func (s *Sifter) lent(replica uint64, file Unfinished) *backend.View {
 	if l == nil || l.view.Mark().Index != file.Index {
 		return nil
 	}
-	l.view.Retain()
-	return l.view
+	select {
+	case <-l.view.Expired():
+		s.endLoan(replica)
+		return nil
+	default:
+		l.view.Retain()
+		return l.view
+	}
 }
 
 // Delivered learns that a replica has swapped in the file at an index.

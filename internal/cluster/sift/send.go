@@ -3,6 +3,7 @@ package sift
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,9 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
+
+// deltaCopies of a leap's delta are held while it is sent.
+const deltaCopies = 2
 
 // A Feed describes one partial replica, and the way to it.
 type Feed struct {
@@ -41,12 +45,15 @@ func (s *Sifter) Send(ctx context.Context, feed Feed) error {
 		}
 		parcels, err := sub.take()
 		for i := 0; err == nil && i < len(parcels); i++ {
-			err = out.send(ctx, parcels[i])
+			err = out.send(ctx, &parcels[i])
 		}
 		if release(parcels); err == nil {
 			err = out.flush()
 		}
 		if err != nil {
+			if ctx.Err() == nil {
+				s.Logger.Info("stopped feeding a partial replica", "replica", fmt.Sprintf("%x", feed.Replica), "reason", err)
+			}
 			return err
 		}
 	}
@@ -59,14 +66,25 @@ type sender struct {
 	sub    *Subscription
 	held   schema.SpanSet
 	frames [][]byte
+	// filed is the index of the last new file. It may be ahead of the queue, whose parcels up to there are not sent.
+	filed uint64
 	// hashing is set while a hash is owed, so that a slow one does not have views pile up.
 	hashing atomic.Bool
 	hashes  sync.WaitGroup
 }
 
-func (o *sender) send(ctx context.Context, p parcel) error {
+func (o *sender) send(ctx context.Context, p *parcel) error {
+	if o.filed != 0 && p.Index <= o.filed {
+		return nil
+	}
 	if p.Kind == state.DeltaLeap {
-		if replaced, err := o.leap(ctx, p.view); err != nil || replaced || !p.Audited {
+		err := o.leap(ctx, p.view)
+		if errors.Is(err, state.ErrNeedsFile) {
+			p.view.Release()
+			p.view = nil
+			return o.sendNewFile(ctx)
+		}
+		if err != nil || !p.Audited {
 			return err
 		}
 	}
@@ -83,7 +101,7 @@ func (o *sender) send(ctx context.Context, p parcel) error {
 	}
 	err := o.flush()
 	p.view.Retain()
-	o.hashes.Go(func() { o.sendHash(ctx, p) })
+	o.hashes.Go(func() { o.sendHash(ctx, *p) })
 	return err
 }
 
@@ -98,24 +116,50 @@ func (o *sender) flush() error {
 	return o.Write(frames...)
 }
 
-// leap brings the replica to a view, and reports whether that took a new file.
-func (o *sender) leap(ctx context.Context, view *backend.View) (replaced bool, _ error) {
+// leap brings the replica to a view, or gives [state.ErrNeedsFile].
+func (o *sender) leap(ctx context.Context, view *backend.View) error {
 	if err := o.sifter.store.Applier.Await(ctx, view.Mark().Index); err != nil { // by then it has been sifted
-		return false, err
+		return err
 	}
-	extract := state.Extract{View: view, Held: o.held, Send: o.sendWithCommon, MayEndAt: o.sifter.knowsCommonAt}
 	if begun := o.sifter.lent(o.Replica, o.Unfinished); begun != nil {
 		err := o.sendFile(ctx, begun, o.Unfinished.Pieces)
 		if begun.Release(); err != nil {
-			return true, err
+			return err
 		}
 	}
-	if o.Unfinished = (Unfinished{}); o.sifter.Reaches(o.Have) {
-		if err := extract.Since(ctx, o.Have); !errors.Is(err, state.ErrNeedsFile) {
-			return false, err
+	if o.Unfinished = (Unfinished{}); !o.sifter.Reaches(o.Have) {
+		return state.ErrNeedsFile
+	}
+	claim := o.sifter.Memory.Claim()
+	defer claim.Release()
+	extract := state.Extract{View: view, Held: o.held, Send: o.sendWithCommon, MayEndAt: o.sifter.knowsCommonAt}
+	var wanted int64
+	extract.MayHold = func(bytes int) bool {
+		wanted = deltaCopies * int64(bytes)
+		return claim.TryGrow(wanted)
+	}
+	for {
+		if err := extract.Since(ctx, o.Have); !errors.Is(err, memory.ErrShort) {
+			return err
+		}
+		if err := claim.Await(ctx, min(4*wanted, deltaCopies*state.MostDeltaBytes)); err != nil { // so that it seldom starts again
+			return err
 		}
 	}
-	return true, o.sendFile(ctx, view, 0)
+}
+
+func (o *sender) sendNewFile(ctx context.Context) error {
+	o.sifter.files.Add(1) // for Busy, during the flush
+	view, err := o.sifter.store.Backend.PinForTransfer(ctx)
+	if o.sifter.files.Add(-1); err != nil {
+		return err
+	}
+	defer view.Release()
+	o.filed = view.Mark().Index
+	if err := o.sifter.store.Applier.Await(ctx, o.filed); err != nil {
+		return err
+	}
+	return o.sendFile(ctx, view, 0)
 }
 
 // sendFile sends the pieces from one on.
@@ -126,6 +170,7 @@ func (o *sender) sendFile(ctx context.Context, view *backend.View, from uint64) 
 	var piece uint64
 	var size int64
 	return state.Extract{View: view, Held: o.held, Send: func(head state.DeltaHead, body []byte) error {
+		view.NoteProgress()
 		head.Piece, piece, size = piece, piece+1, size+int64(len(body))
 		if o.sub.slack.Store(min(2*size, memory.Budget(mostSlack))); head.Piece < from {
 			return ctx.Err()

@@ -11,6 +11,7 @@
 package sift
 
 import (
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
@@ -26,6 +28,10 @@ import (
 
 // A Sifter serves the partial replicas below one replica with a whole file.
 type Sifter struct {
+	// Memory is charged with the large deltas of leaps. It and Logger must be set before the first Send.
+	Memory *memory.Account
+	Logger *slog.Logger
+
 	store *store.Store
 	// count is that of the subscriptions.
 	count atomic.Int32

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -90,6 +91,9 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes i
 
 // A Lender reads events from this replica's file for the watchers of another. It runs on its callers' goroutines, and touches no watcher.
 type Lender struct {
+	// Memory is for the claims of [Lender.LendOutside].
+	Memory *memory.Account
+
 	pin   func() *backend.View
 	ready func() bool
 

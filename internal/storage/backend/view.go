@@ -10,6 +10,7 @@ import "sync/atomic"
 type View struct {
 	layers
 	generation *generation
+	transfer   bool // see PinForTransfer
 
 	_    [64]byte // every read writes pins; keep it off the lines that they share
 	pins atomic.Int64
@@ -51,6 +52,10 @@ func (v *View) Retain() { v.pins.Add(1) }
 func (v *View) Release() {
 	switch pins := v.pins.Add(-1); {
 	case pins == 0:
+		if v.transfer {
+			v.base.checkpoints.Add(-1)
+			v.base.transfers.Add(-1)
+		}
 		v.base.noteView(v.overlayBytes(), -1)
 		v.base.release()
 	case pins < 0:
