@@ -74,8 +74,7 @@ func (s *stage) expectSameRanges(a, b *node, random *rand.Rand, last int64) {
 }
 
 // expectSameEvents compares what two nodes' watches give from the compaction's revision to another, which must have changed "in/last".
-// The first node may also give any of the compacted versions as a previous value.
-func (s *stage) expectSameEvents(a, b *node, prefix string, from, last int64, compacted ...*mvccpb.KeyValue) {
+func (s *stage) expectSameEvents(a, b *node, prefix string, from, last int64) {
 	s.t.Helper()
 	replay := func(n *node) []*mvccpb.Event {
 		var all []*mvccpb.Event
@@ -92,11 +91,6 @@ func (s *stage) expectSameEvents(a, b *node, prefix string, from, last int64, co
 		s.t.Fatalf("%q from %d: %s gave %d events, and %s gave %d", prefix, from, a.Name, len(got), b.Name, len(want))
 	}
 	for i := range got {
-		for _, kv := range compacted {
-			if want[i].Kv.ModRevision == from && got[i].PrevKv != nil && string(kv.Key) == string(want[i].Kv.Key) {
-				want[i].PrevKv = kv
-			}
-		}
 		if !proto.Equal(got[i], want[i]) {
 			s.t.Fatalf("%q from %d: %s gave %.150v after %.150v, and %s gave %.150v after %.150v", prefix, from, a.Name, got[i].Kv, got[i].PrevKv, b.Name, want[i].Kv, want[i].PrevKv)
 		}
@@ -113,8 +107,6 @@ func TestPartialFilesFromDeltasALeapAndPiecesAnswerAsTheVoterDoes(t *testing.T) 
 		s.expectSameLists(returning, voter, "in/", 0)
 		s.must(returning.Terminate(s.within(patience)))
 		floor := missed - random.Int64N(40)
-		before, err := s.goClient(voter).Get(s.within(patience), "in", clientv3.WithPrefix(), clientv3.WithRev(floor-1))
-		s.must(err)
 		s.succeeds(client.Compact(s.within(patience), floor, clientv3.WithCompactPhysical()))
 		last := s.churnAround(client, random)
 		s.run(returning)
@@ -122,7 +114,7 @@ func TestPartialFilesFromDeltasALeapAndPiecesAnswerAsTheVoterDoes(t *testing.T) 
 		for _, partial := range []*node{fed, returning, s.startPartial("in/")} {
 			s.expectSameRanges(partial, voter, random, last)
 			s.expectSameEvents(partial, voter, "in/", floor, last)
-			s.expectSameEvents(partial, voter, "in", floor, last, before.Kvs...) // an upstream keeps the view from before for a moment
+			s.expectSameEvents(partial, voter, "in", floor, last)
 		}
 	}
 }

@@ -28,6 +28,7 @@ type excerpt struct {
 	more          bool  // the peer has later revisions
 	floor         int64 // if it is not zero, the peer has compacted from, and there are no events
 	hasPrevious   bool
+	crowdedOut    bool // it is large, and there is no room for streams to keep it
 
 	events []lentEvent
 	// forms has the events end to end, without and with previous values. The first is made on demand.
@@ -149,11 +150,11 @@ func (x *excerpt) endBefore(revision int64) {
 // enough says so, and returns the first revision that it left out.
 func (d *delivery) offerExcerpt(x *excerpt, from int64, enough func(revision int64) bool) (end int64) {
 	x.use()
-	d.inPlace = x.isLarge() || d.hub.shelf.hasRoom() // a large one found room when it came
+	d.inPlace = !x.crowdedOut && (x.isLarge() || d.hub.shelf.hasRoom())
 	// These are all the parts of an event that a delivery looks at.
 	event := state.Event{Event: &mvccpb.Event{Kv: &mvccpb.KeyValue{}}}
 	frame := x.frame().bytes
-	for d.lent, d.place = x, x.placeOf(from); d.place < len(x.events); d.place++ {
+	for d.lent, d.place = x, x.placeOf(from); d.place < len(x.events) && x.events[d.place].revision <= x.through; d.place++ {
 		e := &x.events[d.place]
 		if last := event.Kv.ModRevision; last != 0 && e.revision > last && enough(e.revision) {
 			return e.revision

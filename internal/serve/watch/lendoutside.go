@@ -1,29 +1,40 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// outsideStretches of history are read for one request, at most.
-const outsideStretches = 16
+const (
+	// outsideStretches of history are read for one request, at most.
+	outsideStretches = 16
+	// envelopeBytes is room for all of a reply but its events.
+	envelopeBytes = 128
+)
 
 // An outsideWant asks for one excerpt, which ends at Through or before. If that is zero, it waits for an event.
 type outsideWant struct {
 	Want
 	Through int64
+	// The types of event that may be left out. An earlier release sends them all the same.
+	NoPut, NoDelete bool
 }
 
 // The fields of its protobuf message, in which each span's end follows its start. And those of the reply.
 const (
-	wantFrom, wantThrough, wantPrevKV, wantStart, wantEnd = 1, 2, 3, 4, 5
+	wantFrom, wantThrough, wantPrevKV, wantStart, wantEnd, wantNoPut, wantNoDelete = 1, 2, 3, 4, 5, 6, 7
 
 	replyExcerpt, replyHugeAt = 1, 2
 )
@@ -31,7 +42,10 @@ const (
 var errBadWant = errors.New("malformed request for events")
 
 func (w outsideWant) encode() []byte {
-	b := schema.AppendUintFields(nil, []uint64{wantFrom: uint64(w.From), wantThrough: uint64(w.Through), wantPrevKV: uint64(formOf(w.PrevKV))})
+	b := schema.AppendUintFields(nil, []uint64{
+		wantFrom: uint64(w.From), wantThrough: uint64(w.Through), wantPrevKV: uint64(formOf(w.PrevKV)),
+		wantNoPut: uint64(formOf(w.NoPut)), wantNoDelete: uint64(formOf(w.NoDelete)),
+	})
 	for _, s := range w.Within {
 		if b = schema.AppendBytesField(b, wantStart, s.From); s.To != nil {
 			b = schema.AppendBytesField(b, wantEnd, s.To)
@@ -50,6 +64,10 @@ func (w *outsideWant) decode(encoded []byte) error {
 			w.Through = int64(f.Uint)
 		case wantPrevKV:
 			w.PrevKV = f.Uint != 0
+		case wantNoPut:
+			w.NoPut = f.Uint != 0
+		case wantNoDelete:
+			w.NoDelete = f.Uint != 0
 		case wantStart:
 			w.Within = append(w.Within, schema.Span{From: f.Bytes})
 		case wantEnd:
@@ -64,33 +82,35 @@ func (w *outsideWant) decode(encoded []byte) error {
 	return nil
 }
 
-// parseOutside returns a reply's excerpt, or else a key of the first revision, which is too large.
-func parseOutside(reply []byte, want outsideWant) (x *excerpt, hugeAt []byte, err error) {
+// parseOutside returns a reply's excerpt, or errHugeRevision if the first revision is too large.
+func parseOutside(reply []byte, want outsideWant) (x *excerpt, err error) {
 	switch f := (schema.Fields{Rest: reply}); {
 	case !f.Next():
 	case f.Number == replyHugeAt && f.Bytes != nil:
-		return nil, f.Bytes, nil
+		return nil, errHugeRevision
 	case f.Number == replyExcerpt:
 		if x, err = parseExcerpt(f.Bytes, want.Want); err == nil {
 			x.frame().pooled = false
 		}
-		return x, nil, err
+		return x, err
 	}
-	return nil, nil, errBadExcerpt
+	return nil, errBadExcerpt
 }
 
 // LendOutside answers a partial replica's request for the events of some keys. applied returns once the file has an index, or ctx has ended.
-func (l *Lender) LendOutside(ctx context.Context, request []byte, applied func(ctx context.Context, index uint64) error) ([]byte, error) {
+// A reply over excerptBytes waits for the claim, which the caller must release once it has been sent.
+func (l *Lender) LendOutside(ctx context.Context, request []byte, claim *memory.Claim, applied func(ctx context.Context, index uint64) error) ([]byte, error) {
 	var want outsideWant
 	if err := want.decode(request); err != nil {
 		return nil, err
 	}
 	hold, cancel := context.WithTimeout(ctx, outsideHold)
 	defer cancel()
+	awaitRoom := func(bytes int) error { return claim.Await(ctx, int64(bytes)) }
 	for asked := want.From; ; {
 		view := l.grace.pin(want.From, l.pin)
 		mark := view.Mark()
-		reply, err := want.answer(view, &l.recent, asked, hold.Err() == nil)
+		reply, err := want.answer(view, &l.recent, asked, hold.Err() == nil, awaitRoom)
 		switch view.Release(); {
 		case !l.ready(): // asked last, as reading may have found damage
 			return nil, errNotLending
@@ -103,44 +123,99 @@ func (l *Lender) LendOutside(ctx context.Context, request []byte, applied func(c
 }
 
 // answer moves From over the revisions that have no event for the borrower, who asked from an earlier one.
-// It returns nil if there has been none, and the request may wait.
-func (w *outsideWant) answer(view *backend.View, recent *recentKeys, asked int64, mayWait bool) ([]byte, error) {
-	mark, from := view.Mark(), w.From
-	events, err := w.gather(view, recent)
+// It returns nil if there has been none, and the request may wait. A revision over excerptBytes goes by itself.
+func (w *outsideWant) answer(view *backend.View, recent *recentKeys, asked int64, mayWait bool, awaitRoom func(bytes int) error) ([]byte, error) {
+	events, full, err := w.gather(view, recent)
+	if err == nil && full && len(events) == 0 {
+		events, err = w.gatherLarge(view, awaitRoom)
+	}
 	switch huge, isHuge := errors.AsType[hugeRevision](err); {
 	case isHuge && huge.revision == asked:
 		return schema.AppendBytesField(nil, replyHugeAt, []byte(huge.key)), nil
-	case isHuge:
-		w.From, w.Through = from, huge.revision-1
-		return w.answer(view, recent, asked, false)
-	case err != nil, mayWait && len(events) == 0 && w.From > mark.Revision && (w.Through == 0 || w.From <= w.Through):
+	case isHuge: // the excerpt ends before it
+	case err != nil, mayWait && len(events) == 0 && w.From > view.Mark().Revision && (w.Through == 0 || w.From <= w.Through):
 		return nil, err
 	}
 	excerpt, _, err := appendExcerpt(events, view, w.Want, w.From, largestExcerpt) // which only closes it
-	return schema.AppendBytesField(nil, replyExcerpt, excerpt), err
+	head := protowire.AppendVarint(protowire.AppendTag(nil, replyExcerpt, protowire.BytesType), uint64(len(excerpt)))
+	return slices.Insert(excerpt, 0, head...), err
 }
 
-// gather returns the events of one excerpt, and moves From past them.
-func (w *outsideWant) gather(view *backend.View, recent *recentKeys) (events []byte, err error) {
+// gather returns the events of one excerpt, and moves From past them. If full is set, that revision did not fit.
+func (w *outsideWant) gather(view *backend.View, recent *recentKeys) (events []byte, full bool, err error) {
 	end := view.Mark().Revision + 1
 	if w.Through != 0 {
 		end = min(end, w.Through+1)
 	}
 	if w.From < view.Mark().Floor {
-		return nil, nil
+		return nil, false, nil
 	}
 	recent.extend(view)
 	// Each stretch is twice as long as the last, so a borrower that takes most events needs few searches.
-	for stretch := int64(1); err == nil && w.From < end && stretch <= 1<<outsideStretches && len(events) < excerptBytes-excerptSlack; stretch *= 2 {
+	for stretch := int64(1); err == nil && !full && w.From < end && stretch <= 1<<outsideStretches; stretch *= 2 {
 		upTo := end
 		if first, known := recent.first(w.From, end, w.Within); known {
 			w.From, upTo = first, min(first+stretch, end)
 		}
 		if w.From < upTo {
-			events, w.From, err = appendEvents(events, view, w.Want, upTo, largestExcerpt)
+			events, full, err = w.appendFitting(events, view, upTo, excerptBytes-excerptSlack)
 		}
 	}
+	return events, full, err
+}
+
+// gatherLarge is gather for the first revision alone. It measures that, and waits for room, before it holds any of it.
+func (w *outsideWant) gatherLarge(view *backend.View, awaitRoom func(bytes int) error) ([]byte, error) {
+	e, size := encoder{reader: view}, 0
+	err := state.History(view, w.From, w.From+1, func(event state.Event) bool {
+		switch {
+		case !w.takes(event):
+		case size > largestExcerpt:
+			e.fail(hugeRevision{w.From, string(event.Kv.Key)})
+		default:
+			size += e.measure(event, w.PrevKV)
+		}
+		return e.err == nil
+	})
+	if err = cmp.Or(err, e.err); err != nil {
+		return nil, err
+	}
+	if err := awaitRoom(size + envelopeBytes); err != nil {
+		return nil, err
+	}
+	events, _, err := w.appendFitting(make([]byte, 0, size+envelopeBytes), view, w.From+1, size)
 	return events, err
+}
+
+// appendFitting adds whole revisions before end, within mostBytes in all, and moves From past them.
+func (w *outsideWant) appendFitting(b []byte, view *backend.View, end int64, mostBytes int) (_ []byte, full bool, err error) {
+	e, budget := encoder{reader: view}, passEvents
+	revision, before := w.From, len(b)
+	err = state.History(view, w.From, end, func(event state.Event) bool {
+		if budget--; event.Kv.ModRevision > revision {
+			if revision, before = event.Kv.ModRevision, len(b); budget < 0 {
+				end = revision
+				return false
+			}
+		}
+		if !w.takes(event) {
+			return true
+		}
+		size := e.measure(event, w.PrevKV)
+		if full = len(b)+size > mostBytes; full {
+			b, end = b[:before], revision
+			return false
+		}
+		b = e.appendMeasured(slices.Grow(b, size))
+		return e.err == nil
+	})
+	w.From = end
+	return b, full, cmp.Or(err, e.err)
+}
+
+func (w *outsideWant) takes(event state.Event) bool {
+	types := selection{noPut: w.NoPut, noDelete: w.NoDelete}
+	return !types.filters(event) && w.Within.Holds(event.Kv.Key)
 }
 
 // grace keeps the views from just before the latest compactions. A partial replica's outside watchers

@@ -6,17 +6,12 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"slices"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/wait"
 )
-
-var errHugeOutside = status.Error(codes.ResourceExhausted,
-	"swapline: one revision has over 32 MiB of events outside this replica's prefixes; watch that range at another replica")
 
 // An AskOutside has the upstream call [Lender.LendOutside].
 type AskOutside func(ctx context.Context, request []byte) (reply []byte, err error)
@@ -27,12 +22,18 @@ type outsiders struct {
 	// arriving join the cohorts with the next request, since the one under way may leave out their keys.
 	arriving cohort
 	cohorts  cohorts
-	// spans has at least the keys that the cohorts watch. It is nil if they must be found again.
-	spans schema.SpanSet
+	// spans has at least the keys that the cohorts watch, and prevKV is set if any may want previous values.
+	// Both must be found again if spans is nil.
+	spans  schema.SpanSet
+	prevKV bool
 	// sweep is where the next request looks for a cohort, so that a long replay holds up no other.
 	sweep int64
-	// alone is the last revision that proved huge. It is asked for by itself, with only its own cohort's keys.
-	alone int64
+	// parties has the watchers that are served apart from the cohorts.
+	parties parties
+	large   largeExcerpts
+	// requests counts those that have been made. fetching is set while the last is under way, unless it waits for events.
+	requests int
+	fetching bool
 	// pauses has the streams that wait to be told their progress: see progress.go.
 	pauses map[*Stream]*pause
 
@@ -49,78 +50,133 @@ func (o *outsiders) hurry() {
 
 // ServeOutside brings the outside watchers their events, until ctx ends.
 func (h *Hub) ServeOutside(ctx context.Context, ask AskOutside) {
-	for level := false; ctx.Err() == nil; {
+	for level, unserved := false, startStopwatch(); ctx.Err() == nil; {
 		var want outsideWant
+		var apart *party
 		asking, cancel := context.WithCancel(ctx)
 		h.await(func() {
-			if want = h.wantOutside(level); want.Through == 0 {
-				h.outside.interrupt = cancel
+			o := &h.outside
+			want, apart = h.wantOutside(level)
+			if o.requests, o.fetching = o.requests+1, want.Through != 0; !o.fetching {
+				o.interrupt = cancel
 			}
 		})
 		var err error
-		if want.From == 0 {
+		switch {
+		case want.From == 0:
 			<-asking.Done()
-		} else if level, err = h.fetchOutside(asking, ask, want); err != nil && asking.Err() == nil {
-			h.opts.Logger.Debug("cannot get the events outside the prefixes", "error", err)
+		case apart != nil:
+			level, err = false, h.fetchForParty(asking, ask, want, apart)
+		default:
+			level, err = h.fetchOutside(asking, ask, want)
+		}
+		if err == nil {
+			unserved = startStopwatch()
+		} else if asking.Err() == nil {
+			if unserved.read() >= outsideTimeout {
+				h.opts.Logger.Warn("cannot get the events outside the prefixes; moving the streams that watch there", "error", err)
+				h.await(h.moveOutsiders)
+				unserved = startStopwatch()
+			}
 			wait.Sleep(ctx, outsidePause)
 		}
 		cancel()
 	}
 }
 
-// wantOutside returns the next request, or the zero one. It may wait for events if the last has left nothing behind.
-func (h *Hub) wantOutside(level bool) (want outsideWant) {
-	o := &h.outside
-	level = level && len(o.arriving.members) == 0
-	for _, w := range slices.Backward(o.arriving.members) {
-		o.arriving.remove(w)
-		if o.cohorts.at(w.next).add(w); o.spans != nil {
-			o.spans.Add(w.keys())
+func (h *Hub) moveOutsiders() {
+	for w := range h.all {
+		if w.outside && w.stream.out.sink.Resumes() {
+			w.stream.move()
 		}
 	}
+}
+
+// wantOutside returns the next request, or the zero one, and its party if it has one. Parties and cohorts take turns.
+func (h *Hub) wantOutside(level bool) (outsideWant, *party) {
+	o := &h.outside
+	level = level && len(o.arriving.members) == 0 && len(o.parties.queue) == 0
 	h.answerPauses()
+	o.seatArrivals()
+	if o.requests%2 == 0 {
+		if p := o.parties.take(); p != nil {
+			return p.want(), p
+		}
+	}
+	want := h.wantForCohorts(level)
+	if want.Through == 0 {
+		if p := o.parties.take(); p != nil {
+			return p.want(), p
+		}
+	}
+	return want, nil
+}
+
+func (o *outsiders) seatArrivals() {
+	for _, w := range slices.Backward(o.arriving.members) {
+		if o.arriving.remove(w); w.beganAtFloor && w.next == w.firstProgress {
+			o.parties.addAtFloor(w)
+		} else if o.cohorts.at(w.next).add(w); o.spans != nil {
+			o.spans.Add(w.keys())
+			o.prevKV = o.prevKV || w.prevKV
+		}
+	}
+}
+
+// wantForCohorts may wait for events if the last request has left nothing behind.
+func (h *Hub) wantForCohorts(level bool) (want outsideWant) {
+	o := &h.outside
 	if len(o.cohorts) == 0 {
 		return want
 	}
 	if o.spans == nil {
-		o.spans = o.cohorts.keys()
+		var all []*watcher
+		for _, c := range o.cohorts {
+			all = append(all, c.members...)
+		}
+		o.spans, o.prevKV = keysOf(all), slices.ContainsFunc(all, func(w *watcher) bool { return w.prevKV })
 	}
-	want.Within, want.PrevKV, want.From = slices.Clone(o.spans), h.wantPrevKV > 0, o.cohorts[0].next
+	o.spans = widened(o.spans)
+	want.Within, want.PrevKV, want.From = slices.Clone(o.spans), o.prevKV, o.cohorts[0].next
 	limit := h.outsideLimit()
 	if _, begun := o.cohorts.between(0, limit+2); want.From <= limit && (!level || begun > 1 || len(o.pauses) > 0) {
-		want.Through = limit
+		want.Through = h.head()
 		if from, ok := o.cohorts.lowest(o.sweep, limit+1); ok {
 			want.From = from
 		}
 	}
-	if place, _ := o.cohorts.search(want.From); want.From == o.alone {
-		want.Within, want.Through = o.cohorts[place:place+1].keys(), o.alone
-	}
 	return want
 }
 
-// fetchOutside makes one request, and reports whether the upstream had no more for it.
-func (h *Hub) fetchOutside(ctx context.Context, ask AskOutside, want outsideWant) (level bool, _ error) {
+// excerpt makes one request.
+func (ask AskOutside) excerpt(ctx context.Context, want outsideWant) (*excerpt, error) {
 	reply, err := ask(ctx, want.encode())
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	x, hugeAt, err := parseOutside(reply, want)
-	switch {
+	x, err := parseOutside(reply, want)
+	if err == nil && x.floor == 0 && x.through < x.from && want.Through != 0 {
+		return nil, errNotLending
+	}
+	return x, err
+}
+
+// fetchOutside makes one request for the cohorts, and reports whether the upstream had no more for it.
+func (h *Hub) fetchOutside(ctx context.Context, ask AskOutside, want outsideWant) (level bool, _ error) {
+	o := &h.outside
+	switch x, err := ask.excerpt(ctx, want); {
+	case errors.Is(err, errHugeRevision):
+		h.await(func() { o.parties.addCohort(&o.cohorts, want.From) })
 	case err != nil:
 		return false, err
-	case hugeAt != nil:
-		h.await(func() { h.refuseHuge(want.From, hugeAt) })
 	case x.floor != 0:
-		h.await(func() { h.cancelCohorts(&h.outside.cohorts, want.From, want.From+1, x.floor) })
-	case x.through < x.from && want.Through != 0:
-		return false, errNotLending
+		h.await(func() { h.cancelCohorts(&o.cohorts, want.From, want.From+1, x.floor) })
 	default:
-		if len(x.events) > 0 || x.more {
+		if want.Through == 0 && (len(x.events) > 0 || x.more) {
 			h.awaitHead(ctx, x.through)
 		}
 		level = !x.more || x.through == want.Through
-		h.await(func() { h.passOutside(x) })
+		h.await(func() { o.sweep = h.passOutside(&o.cohorts, x) + 2 })
 	}
 	return level, nil
 }
@@ -139,58 +195,22 @@ func (h *Hub) awaitHead(ctx context.Context, revision int64) {
 	}
 }
 
-// passOutside takes the cohorts through an excerpt, as far as they may go.
-func (h *Hub) passOutside(x *excerpt) {
-	o := &h.outside
-	if limit := h.outsideLimit(); x.through > limit {
-		x.endBefore(limit + 1)
+// passOutside takes cohorts through an excerpt as far as they may go, which it returns. They stop at each pause, to answer it.
+func (h *Hub) passOutside(among *cohorts, x *excerpt) (through int64) {
+	x, kept := h.admitOutside(among, x)
+	if !kept {
+		defer x.release()
 	}
-	x.frame().chargeTo(&h.shelf.ledger).holders.Add(1)
-	defer x.release()
-	for from, ok := o.cohorts.lowest(x.from, x.through+1); ok; from, ok = o.cohorts.lowest(x.from, x.through+1) {
-		passed, _ := o.cohorts.pass(h, nil, from, x.through+1, func(d *delivery) int64 { return d.offerExcerpt(x, from, d.reach) })
-		if len(passed.members) > 0 {
-			o.cohorts.put(passed)
+	for last := x.through; ; {
+		x.through = min(last, h.outsideLimit())
+		for from, ok := among.lowest(x.from, x.through+1); ok; from, ok = among.lowest(x.from, x.through+1) {
+			passed, _ := among.pass(h, nil, from, x.through+1, func(d *delivery) int64 { return d.offerExcerpt(x, from, d.reach) })
+			if len(passed.members) > 0 {
+				among.put(passed)
+			}
+		}
+		if h.answerPauses(); x.through == min(last, h.outsideLimit()) {
+			return x.through
 		}
 	}
-	o.sweep = x.through + 2
-}
-
-// refuseHuge ends the streams that watch a key of a revision which is too large to be passed on: those with a range, if any has one.
-func (h *Hub) refuseHuge(revision int64, key []byte) {
-	place, found := h.outside.cohorts.search(revision)
-	if !found {
-		return
-	}
-	watchers := slices.DeleteFunc(slices.Clone(h.outside.cohorts[place].members), func(w *watcher) bool { return !w.has(key) })
-	if slices.ContainsFunc(watchers, func(w *watcher) bool { return !w.oneKey }) {
-		watchers = slices.DeleteFunc(watchers, func(w *watcher) bool { return w.oneKey })
-	}
-	h.outside.alone = revision
-	for _, w := range watchers {
-		if !w.stream.leaving {
-			w.stream.sendAway(errHugeOutside)
-		}
-	}
-}
-
-func (s span) keys() schema.Span {
-	if s.end == "" {
-		return schema.Span{From: []byte(s.start)}
-	}
-	return schema.Span{From: []byte(s.start), To: []byte(s.end)}
-}
-
-func (cs cohorts) keys() (set schema.SpanSet) {
-	var spans []span
-	for _, c := range cs {
-		for _, w := range c.members {
-			spans = append(spans, w.span)
-		}
-	}
-	slices.SortFunc(spans, span.compare) // so that each is added at the end
-	for _, s := range spans {
-		set.Add(s.keys())
-	}
-	return set
 }

@@ -2,30 +2,45 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
 // newPartialFixture has a hub that holds only "in/". It calls replied after each request to its upstream.
 func newPartialFixture(t *testing.T, replied func()) *fixture {
+	return newLinkedFixture(t, func(context.Context, []byte) error { replied(); return nil }).fixture
+}
+
+type linkedFixture struct {
+	*fixture
+	upstream *Lender
+}
+
+// newLinkedFixture is newPartialFixture with a link that sees each request once it is answered, and may delay or fail it.
+func newLinkedFixture(t *testing.T, link func(ctx context.Context, request []byte) error) linkedFixture {
 	f := newFixture(t, 0)
 	f.hub.await(func() { f.hub.opts.Held = state.NewPrefixes("in/").Spans() })
 	upstream, done := newLender(f.Pin), make(chan struct{})
 	go func() {
 		defer close(done)
 		f.hub.ServeOutside(t.Context(), func(ctx context.Context, request []byte) ([]byte, error) {
-			defer replied()
-			return upstream.Lender.LendOutside(ctx, request, func(context.Context, uint64) error { return nil })
+			claim := memory.NewPool(memory.ClientBytes).NewAccount().Claim()
+			reply, err := upstream.Lender.LendOutside(ctx, request, &claim, appliedAtOnce)
+			return reply, errors.Join(err, link(ctx, request))
 		})
 	}()
-	t.Cleanup(func() { <-done })
-	return f
+	t.Cleanup(func() { <-done; upstream.Lender.grace.end() })
+	return linkedFixture{f, &upstream.Lender}
 }
+
+func appliedAtOnce(context.Context, uint64) error { return nil }
 
 func TestOutsideWatcherThatStartsAboveTheFloorOutlivesAFileBelowIt(t *testing.T) {
 	replied, reply := context.WithCancel(t.Context())

@@ -5,8 +5,14 @@ package watch
 
 import "time"
 
+// pauseRequests to the upstream may be made for a pause, however long the round trip is.
+const pauseRequests = 3
+
 type pause struct {
 	at int64
+	// began is when, and requests the outsiders' count by then.
+	began    time.Time
+	requests int
 	// later counts the requests that have come meanwhile.
 	later int
 	limit *time.Timer
@@ -36,8 +42,8 @@ func (s *Stream) reportProgress() {
 
 func (s *Stream) pause() {
 	h := s.hub
-	p := &pause{at: h.head()}
-	p.limit = time.AfterFunc(longestProgress, func() { h.inbox.post(func() { s.endPause(p) }) })
+	p := &pause{at: h.head(), began: time.Now(), requests: h.outside.requests}
+	p.limit = time.AfterFunc(progressTimeout, func() { h.inbox.post(func() { s.reviewPause(p) }) })
 	h.outside.pauses[s] = p
 	for _, w := range s.watchers {
 		if !w.outside {
@@ -45,6 +51,16 @@ func (s *Stream) pause() {
 		}
 	}
 	h.outside.hurry()
+}
+
+// reviewPause gives up, unless the upstream's reply may yet bring the answer.
+func (s *Stream) reviewPause(p *pause) {
+	o := &s.hub.outside
+	if o.pauses[s] == p && o.fetching && o.requests-p.requests <= pauseRequests && time.Since(p.began) < longestProgress {
+		p.limit.Reset(outsidePause)
+	} else {
+		s.endPause(p)
+	}
 }
 
 func (s *Stream) endPause(p *pause) {

@@ -71,6 +71,7 @@ type watcher struct {
 	heard                              bool  // has had events since the last periodic progress
 	oneKey, mayFragment, wantsProgress bool
 	outside                            bool // the file lacks some of its keys
+	beganAtFloor                       bool // it is outside, and the previous values of its first revision were compacted by then
 
 	selection
 	cohort     *cohort // nil while it is stalled
@@ -153,6 +154,7 @@ func (s *Stream) newWatcher(request *pb.WatchCreateRequest, now int64) *watcher 
 	}
 	if held := s.hub.opts.Held; held != nil {
 		w.outside = !held.Covers(keyOf(request), request.RangeEnd)
+		w.beganAtFloor = w.outside && w.prevKV && w.next > 0 && w.next == s.hub.floor()
 	}
 	if request.StartRevision == 0 {
 		w.next, w.firstProgress = now+1, now

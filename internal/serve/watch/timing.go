@@ -58,8 +58,16 @@ const (
 const (
 	// outsidePause follows a request that has failed.
 	outsidePause = 50 * time.Millisecond
+	// outsideTimeout is how long requests may fail before the streams that wait for them are moved.
+	outsideTimeout = 10 * time.Second
 	// headTimeout is how long an excerpt waits for the head to reach its events.
 	headTimeout = 500 * time.Millisecond
+)
+
+// For outsidelarge.go.
+const (
+	// largeLook is how often the hub looks whether streams have finished with large excerpts.
+	largeLook = 50 * time.Millisecond
 )
 
 // For pacer.go.
@@ -73,8 +81,9 @@ const (
 
 // For progress.go.
 const (
-	// longestProgress is when a pause ends with no answer.
-	longestProgress = 250 * time.Millisecond
+	// A pause ends with no answer after progressTimeout, or after longestProgress if the upstream is slow to reply.
+	progressTimeout = 250 * time.Millisecond
+	longestProgress = 5 * time.Second
 )
 
 // For recentkeys.go.

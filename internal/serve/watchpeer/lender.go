@@ -53,5 +53,10 @@ func (l *Lender) ServeOutside(ctx context.Context, body []byte) ([]byte, error) 
 	if err != nil || run != l.Run {
 		return nil, read.ErrBehind
 	}
-	return l.Events.LendOutside(ctx, body[n:], l.Store.Applier.Await)
+	claim := l.Events.Memory.Claim()
+	reply, err := l.Events.LendOutside(ctx, body[n:], &claim, l.Store.Applier.Await)
+	if claim.Bytes() > 0 {
+		context.AfterFunc(ctx, claim.Release) // the call ends once its reply has been sent
+	}
+	return reply, err
 }
