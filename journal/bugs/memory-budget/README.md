@@ -29,3 +29,5 @@
 | [unread-watch-replies-escape-the-budget](unread-watch-replies-escape-the-budget.md) | Unread replies of watch streams were not charged | fixed |
 | [long-watch-key-ends-all-watches](long-watch-key-ends-all-watches.md) | A large watch request ended all of a Go client's watches when memory was short | fixed |
 | [health-watches-use-up-the-budget](health-watches-use-up-the-budget.md) | Idle health watches used up the clients' memory | fixed |
+| [partial-replicas-fill-their-upstreams-memory](partial-replicas-fill-their-upstreams-memory.md) | Partial replicas filled their upstream's memory | fixed |
+| [outside-watchers-each-hold-a-large-revision](outside-watchers-each-hold-a-large-revision.md) | Watchers outside a partial replica's prefixes each held a large revision | fixed |

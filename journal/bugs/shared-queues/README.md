@@ -14,3 +14,5 @@
 | [reads-wait-behind-events](reads-wait-behind-events.md) | Reads wait over 500 ms on a link that is full of events | open |
 | [request-waits-for-another-client](request-waits-for-another-client.md) | A request was left unread until another client sent something | fixed |
 | [slow-lists-hold-every-turn](slow-lists-hold-every-turn.md) | Slow lists held every turn of a lagging replica | fixed |
+| [many-outside-watches-silence-all](many-outside-watches-silence-all.md) | Many watches outside a partial replica's prefixes silenced them all | fixed |
+| [outside-watch-ended-by-others-previous-values](outside-watch-ended-by-others-previous-values.md) | Another client's previous values ended a small watch at a partial replica | fixed |

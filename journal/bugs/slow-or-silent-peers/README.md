@@ -22,3 +22,4 @@
 | [leader-that-gets-no-large-packets](leader-that-gets-no-large-packets.md) | A leader that got no large packets kept the lead | fixed |
 | [dial-outlasts-a-black-hole](dial-outlasts-a-black-hole.md) | Writes waited behind a dial that began in a black hole | fixed |
 | [fetch-waits-for-a-hung-leader](fetch-waits-for-a-hung-leader.md) | A follower waited 2 s for a file from a leader that was known to hang | fixed |
+| [progress-never-comes-at-a-distant-partial-replica](progress-never-comes-at-a-distant-partial-replica.md) | A distant partial replica answered no request for progress | fixed |

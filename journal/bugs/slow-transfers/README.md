@@ -11,3 +11,4 @@
 | [log-hold-lapses-before-its-transfer](log-hold-lapses-before-its-transfer.md) | The log's hold lapses while its transfer can still go on | fixed |
 | [read-replica-transfer-starts-over](read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break | fixed |
 | [read-replica-waiting-for-a-file-serves-nothing](read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing | fixed |
+| [partial-replica-never-gets-its-file](partial-replica-never-gets-its-file.md) | A partial replica's transfer was abandoned, and retried from its dead view for ever | fixed |

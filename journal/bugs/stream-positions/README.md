@@ -18,3 +18,4 @@
 | [ttl-follows-a-zero-on-a-stream](ttl-follows-a-zero-on-a-stream.md) | A stream gave a TTL for a lease that it had called gone | fixed |
 | [watch-moved-before-its-start](watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event | fixed |
 | [compaction-after-a-large-deletion](compaction-after-a-large-deletion.md) | A compaction just after a large deletion cancelled watchers of other keys | fixed |
+| [outside-watch-gets-a-compacted-previous-value](outside-watch-gets-a-compacted-previous-value.md) | A partial replica's watch gave a compacted previous value | fixed |
