@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/swapline/swapline/internal/cluster/fork"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -138,7 +139,9 @@ func (s *standstill) attend(ctx context.Context) {
 func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 	n, voices := s.node, map[uint64]proof.Voice{s.node.id: s.node.prover.voice()}
 	for id, r := range s.heard() {
-		voices[id] = voiceOf(r.Unproven)
+		if !s.cannotSync(r.Vitals) {
+			voices[id] = voiceOf(r.Unproven)
+		}
 	}
 	voice := func(id uint64) proof.Voice { return voices[id] }
 	present := func(id uint64) bool { return voices[id] != proof.Absent }
@@ -156,6 +159,13 @@ func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 	return voters
 }
 
+// cannotSync reports whether a peer's disk keeps it from voting, so that it is as good as absent.
+// It need not know that it has stalled, since that is judged against peers which follow a leader.
+func (s *standstill) cannotSync(v health.Vitals) bool {
+	const elections = 3
+	return v.Syncing && v.Pace.Log > elections*s.node.ElectionTimeout
+}
+
 func (s *standstill) explain(voters map[proof.Voice][]state.Member) error {
 	names := func(voice proof.Voice) (names []string) {
 		for _, m := range voters[voice] {
@@ -163,7 +173,18 @@ func (s *standstill) explain(voters map[proof.Voice][]state.Member) error {
 		}
 		return names
 	}
-	return fmt.Errorf("waits for one of the voters %q, since nothing proves that the disks of %q were not reverted while they were down. "+
+	reason := fmt.Errorf("waits for one of the voters %q, since nothing proves that the disks of %q were not reverted while they were down. "+
 		"Start an absent voter or, if no disk was reverted, run `swapline resume --data-dir DIR` on the machine of %q",
 		names(proof.Absent), names(proof.Unproven), s.node.Name)
+	var stuck []string
+	heard := s.heard()
+	for _, m := range voters[proof.Absent] {
+		if s.cannotSync(heard[m.ID].Vitals) {
+			stuck = append(stuck, m.Name)
+		}
+	}
+	if len(stuck) == 0 {
+		return reason
+	}
+	return fmt.Errorf("%w. The disks of %q are hung or full, so they count as absent until they can sync", reason, stuck)
 }

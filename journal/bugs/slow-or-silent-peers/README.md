@@ -12,6 +12,7 @@
 | [forwarded-scan-ignores-own-file](forwarded-scan-ignores-own-file.md) | A scan that began at a peer ignored its replica's own file | fixed |
 | [forwarded-scan-lost-in-a-short-cut](forwarded-scan-lost-in-a-short-cut.md) | A short cut ended forwarded scans as compacted | fixed |
 | [halting-followers-refuse-every-sorted-list](halting-followers-refuse-every-sorted-list.md) | Followers that kept halting had every sorted list refused | fixed |
+| [hung-disk-hides-the-wait-after-a-reboot](hung-disk-hides-the-wait-after-a-reboot.md) | A hung disk hid the wait after a reboot | fixed |
 | [large-transaction-taken-for-small](large-transaction-taken-for-small.md) | A large transaction of single keys is forwarded as a small read | fixed |
 | [relayed-scan-ends-when-a-peer-halts](relayed-scan-ends-when-a-peer-halts.md) | A relayed scan ended when a peer halted | fixed |
 | [silent-peer-delays-a-list](silent-peer-delays-a-list.md) | A silent peer delayed a forwarded list | open in part |
