@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/proof"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 )
@@ -56,13 +57,14 @@ func (p *prover) voidSpentOrder() error {
 }
 
 // start compares the log with its counter. A new member is one that drew its ID in this run.
+// The third release keeps no counter, so none proves a disk on which that release may have run since.
 func (p *prover) start(newMember bool) error {
 	n := p.node
 	p.key = proof.Key{Cluster: n.Store.Identity().Cluster, Member: n.id}
 	switch copied, logged := n.Counter.Read(p.key), n.Store.Log.Counter(); {
 	case copied.Exposes(logged):
 		return &store.Doubt{Reason: fmt.Sprintf("the log has been synced %d times, but the counter off its volume says %d: the disk was rolled back", logged, copied.Value)}
-	case newMember || copied.Proves(logged):
+	case newMember || copied.Proves(logged) && n.Store.Version() >= compat.Fourth:
 		p.confirmed = true
 		p.proven.Store(true)
 		p.count()

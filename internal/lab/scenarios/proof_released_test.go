@@ -38,3 +38,27 @@ func TestUpgradedVotersElectOneOfTheLastRelease(t *testing.T) {
 	}
 	m.expect("saved", "yes", m.Nodes()...)
 }
+
+// The third release leaves the counter level with the picture.
+//
+// Promises: reboot-2.
+func TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite(t *testing.T) {
+	m := startReleased(t, 3)
+	witness, reverted, behind := m.Node(0), m.Node(1), m.Node(2)
+	m.roll(m.current, reverted, behind)
+	m.awaitLog(reverted, "this disk is proven")
+	m.awaitLog(behind, "this disk is proven")
+	m.put(behind, "saved", "before the picture")
+	m.converged(m.Nodes()...)
+	m.must(behind.Terminate(m.within(patience)))
+	disk := m.stopAndSave(reverted)[0]
+	m.restartAs(m.released, reverted)
+	m.put(witness, "saved", "on two disks")
+	m.KillAll()
+	m.must(disk.RollBackVolume())
+	m.restartAs(m.current, reverted)
+	m.run(behind)
+	m.serveNothing(reverted, behind)
+	m.run(witness)
+	m.expect("saved", "on two disks", m.Nodes()...)
+}

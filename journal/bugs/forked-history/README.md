@@ -7,6 +7,7 @@
 | Entry | About | Status |
 |---|---|---|
 | [clone-with-memory-keeps-its-id](clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original | fixed |
+| [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | fixed |
 | [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
 | [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
 | [paused-read-replica-answers-after-a-rollback](paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes | fixed |
