@@ -146,7 +146,7 @@ func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 	voice := func(id uint64) proof.Voice { return voices[id] }
 	present := func(id uint64) bool { return voices[id] != proof.Absent }
 	n.drive(func() {
-		if n.raft.BasicStatus().Lead != raft.None || !hasMajority(n.voters, present) || n.suffices(voice) {
+		if n.raft.BasicStatus().Lead != raft.None || !s.isMajority(present) || n.suffices(voice) {
 			return
 		}
 		voters = map[proof.Voice][]state.Member{}
@@ -157,6 +157,12 @@ func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 		}
 	})
 	return voters
+}
+
+// isMajority also goes by the voters that this node heard of at its start, as it may have missed a removal. It is called inside drive.
+func (s *standstill) isMajority(present func(id uint64) bool) bool {
+	n, newest := s.node, s.node.peers.membership.Load()
+	return hasMajority(n.voters, present) || newest != nil && newest.index > n.membersIndex && hasMajority(confState(newest.members).GetVoters(), present)
 }
 
 // cannotSync reports whether a peer's disk keeps it from voting, so that it is as good as absent.
