@@ -98,6 +98,10 @@ func (s situation) draft(self NodeStatus, founders []NodeStatus) (_ *datadir.Fou
 	if err := requireNoClockBehind(founders, founding.At); err != nil {
 		return nil, err
 	}
+	// A promotion goes on from the last cluster, whose revision shows a clock to be behind.
+	if err := requireNoClockAhead(founders, founding.At); err != nil && !s.disk.Promoting() {
+		return nil, err
+	}
 	founding.Revision, err = raise{kept: self.Revision, bump: s.disk.Seed.Bump, ahead: s.disk.Seed.Ahead, seen: s.highestClaimed()}.firstRevision(founding.At)
 	return founding, err
 }

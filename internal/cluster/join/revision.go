@@ -12,6 +12,9 @@ import (
 // firstYear is the earliest that a clock which has been set can show.
 const firstYear = 2020
 
+// clockTolerance is how far a founder's clock may be from the median.
+const clockTolerance = time.Minute
+
 // blindRaise is added to a revision that is ahead of the clock, which then says nothing.
 const blindRaise = 1_000_000_000
 
@@ -58,10 +61,19 @@ func middleClock(founders []NodeStatus) time.Time {
 
 // requireNoClockBehind refuses a time that may be in the future: the next restore would start below it.
 func requireNoClockBehind(founders []NodeStatus, at time.Time) error {
-	const tolerance = time.Minute
 	for _, s := range founders {
-		if lag := at.Sub(s.Clock); s.Clock.Year() >= firstYear && lag > tolerance {
+		if lag := at.Sub(s.Clock); s.Clock.Year() >= firstYear && lag > clockTolerance {
 			return notYetf("the clock of %q is %v behind other founders', and the first revision comes from the time: correct whichever is wrong", s.Name, lag.Round(time.Second))
+		}
+	}
+	return nil
+}
+
+// requireNoClockAhead refuses a time that may be in the past: a cluster that the data knows nothing of may have started above it.
+func requireNoClockAhead(founders []NodeStatus, at time.Time) error {
+	for _, s := range founders {
+		if lead := s.Clock.Sub(at); lead > clockTolerance && s.Clock.Year() >= firstYear {
+			return notYetf("the clock of %q is %v ahead of other founders', and the first revision comes from the time: correct whichever is wrong", s.Name, lead.Round(time.Second))
 		}
 	}
 	return nil

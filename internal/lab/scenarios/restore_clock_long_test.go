@@ -30,6 +30,7 @@ func TestMostFoundersClocksAheadStartNoClusterInTheFuture(t *testing.T) {
 }
 
 // The clock of the founder that decides is two hours ahead at the first restore, and right at the second.
+// To the founders, the other two clocks could as well be behind.
 //
 // Promises: restore-8.
 func TestOneFoundersWrongClockRepeatsNoRevision(t *testing.T) {
@@ -37,18 +38,20 @@ func TestOneFoundersWrongClockRepeatsNoRevision(t *testing.T) {
 	decider := s.Node(0)
 	s.put(decider, "saved", "yes")
 	backup := s.saveBackup(decider)
-	restoreAndWrite := func() (revision int64) {
+	restore := func() {
 		s.KillAll()
 		for _, n := range s.Nodes() {
 			s.restore(n, backup)
 		}
 		s.run(s.Nodes()...)
-		return s.put(decider, "fence", "taken")
 	}
 	end := s.trouble(decider, "clock")
-	seen := restoreAndWrite()
+	restore()
+	s.awaitLogNotService(decider, "ahead of other founders'")
 	end()
-	if next := restoreAndWrite(); next <= seen {
+	seen := s.put(decider, "fence", "taken")
+	restore()
+	if next := s.put(decider, "fence", "taken"); next <= seen {
 		t.Errorf("a write got revision %d, after %d was seen", next, seen)
 	}
 }

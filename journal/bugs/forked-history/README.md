@@ -18,6 +18,7 @@
 | [removed-voters-depose-the-last-one](removed-voters-depose-the-last-one.md) | Removed voters that were reverted together deposed the last one | replaced |
 | [replaced-first-voter-serves-for-good](replaced-first-voter-serves-for-good.md) | A reverted first voter was a second cluster for good, once its member had been replaced | fixed |
 | [replica-ahead-of-its-upstream-mixes-histories](replica-ahead-of-its-upstream-mixes-histories.md) | A read replica that was ahead of its upstream could be fed another history | fixed |
+| [restore-goes-by-slow-clocks](restore-goes-by-slow-clocks.md) | A restore went by slow clocks, though one founder had the right time | fixed |
 | [resume-outlasts-its-election](resume-outlasts-its-election.md) | One `swapline resume` covered a second reboot | fixed |
 | [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open in part |
 | [reverted-first-voter-outgrows-its-peers](reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered | replaced |
