@@ -19,6 +19,8 @@ func (s Server) openCounter() (_ proof.Counter, done func(), _ error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("--counter-dir: %w", err)
 	}
+	id, _ := datadir.LiveIn(s.Settings.DataDir).Identity() // a new disk has none
+	counter.NoteVolume(s.Settings.Name, s.Settings.DataDir, id.Cluster == 0 && id.Seed == nil)
 	ctx, stop := context.WithCancel(context.Background())
 	var tending sync.WaitGroup
 	tending.Go(func() { counter.Tend(ctx) })

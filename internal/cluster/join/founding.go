@@ -117,6 +117,9 @@ func (s situation) whyNotFounding() notYet {
 	case s.stated != 0:
 		obstacle.reason = fmt.Sprintf("no peer that answers has the store %v, and an empty disk does not found it again: "+
 			"mount this replica's volume, start the other voters, or restore a backup. A new store needs `swapline init` on one voter", s.stated)
+	case s.untouched() && s.formerVolume != "":
+		obstacle.reason += ", since its data directory was on another volume at its last start: mount that volume, or restore a backup. " +
+			"To start with no data, delete " + s.formerVolume + " and restart"
 	case !s.untouched() && !s.hasDoubted:
 		obstacle.reason += ", since a member of one has called it or answered it: to start with no data, move its data directory away"
 	}

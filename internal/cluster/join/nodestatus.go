@@ -106,7 +106,7 @@ func (s situation) nodeStatus() NodeStatus {
 	case s.recovering():
 		own.MayFound = !s.lacksFounders()
 	case s.untouched():
-		own.MayFound = s.initialized() || !s.joinsOnly()
+		own.MayFound = s.initialized() || !s.joinsOnly() && s.formerVolume == ""
 		own.AwaitsInit = own.Stated && !own.Init
 	}
 	if !s.recovering() {

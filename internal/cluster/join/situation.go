@@ -21,6 +21,8 @@ type situation struct {
 	// hasDoubted is set if a disk was set aside, and former is its identity, as far as that can be read.
 	hasDoubted bool
 	former     datadir.Identity
+	// formerVolume, if set, is the path of a note that the data directory used to be on another volume.
+	formerVolume string
 
 	calls
 	answers []answer

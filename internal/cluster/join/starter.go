@@ -37,6 +37,8 @@ type starter struct {
 	stranded atomic.Bool
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
+	// formerVolume is that of the situation.
+	formerVolume atomic.Pointer[string]
 	// obstacle is what holds Join up, while something does.
 	obstacle atomic.Pointer[string]
 }
@@ -84,8 +86,14 @@ func (s *starter) situation() situation {
 	if survivor := s.survivor.Load(); survivor != nil {
 		now.survivor = *survivor
 	}
+	if note := s.formerVolume.Load(); note != nil {
+		now.formerVolume = *note
+	}
 	return now
 }
+
+// NoteFormerVolume keeps an empty disk from founding a store by itself, unless path is "". It comes before Join.
+func (s *starter) NoteFormerVolume(path string) { s.formerVolume.Store(&path) }
 
 // Join returns once the disk belongs to a cluster.
 func (s *starter) Join(ctx context.Context) error {

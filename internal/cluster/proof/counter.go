@@ -16,6 +16,8 @@ type Counter interface {
 	Write(key Key, value uint64) error
 	// Erase removes the copy.
 	Erase(Key)
+	// FormerVolume returns the path of a note that the data directory used to be on another volume, or "".
+	FormerVolume() string
 }
 
 // A Reading is what a Counter holds.
@@ -53,6 +55,9 @@ func (m *Memory) Write(key Key, value uint64) error {
 
 // Erase implements Counter.
 func (m *Memory) Erase(key Key) { m.values.Delete(key) }
+
+// FormerVolume implements Counter.
+func (*Memory) FormerVolume() string { return "" }
 
 // Lose forgets every copy, as a reboot does.
 func (m *Memory) Lose() { m.values.Clear() }

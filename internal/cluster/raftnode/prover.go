@@ -45,8 +45,10 @@ func (p *prover) orderKey() (_ proof.Key, ok bool) {
 }
 
 // voidSpentOrder makes an empty disk of one that was reverted to before it founded its store.
+// Nor may the settings found one again, if the data directory has lost its volume.
 func (p *prover) voidSpentOrder() error {
 	n := p.node
+	n.joiner.NoteFormerVolume(n.Counter.FormerVolume())
 	key, ordered := p.orderKey()
 	// With no store ID in its settings, it is refused as it is, and might found once empty.
 	if !ordered || n.Store.Identity().Cluster != 0 || n.Store.ExpectedID() == 0 || !n.Counter.Read(key).Exposes(0) {

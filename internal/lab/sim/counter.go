@@ -83,3 +83,6 @@ func (c counterOf) Erase(key proof.Key) {
 		delete(c.latest, key)
 	}
 }
+
+// FormerVolume finds none, as a simulated machine has one volume.
+func (counterOf) FormerVolume() string { return "" }

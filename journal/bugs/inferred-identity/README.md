@@ -27,6 +27,7 @@
 | [silent-peer-url](silent-peer-url.md) | A wiped founder with a silent peer URL founded a second cluster | fixed |
 | [switch-doubts-a-copied-standby](switch-doubts-a-copied-standby.md) | A switch made a standby that began as a copy give up its disks | fixed |
 | [two-reused-addresses-join-another-store](two-reused-addresses-join-another-store.md) | Empty disks joined a store that had lost two of their addresses | fixed |
+| [unmounted-volumes-found-an-empty-store](unmounted-volumes-found-an-empty-store.md) | Voters whose volumes were not mounted founded an empty store | open in part |
 | [voters-restored-alone-found-a-cluster-each](voters-restored-alone-found-a-cluster-each.md) | Voters that were each restored alone founded a cluster each | fixed |
 | [wiped-deciding-founder-founds-twice](wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice | fixed |
 | [wiped-founders-found-again](wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data | open in part |

@@ -31,6 +31,8 @@ type Counter struct {
 	places []*place
 	// nowhere says why there are no places.
 	nowhere error
+	// formerVolume is set by NoteVolume.
+	formerVolume string
 
 	mu    sync.Mutex
 	key   proof.Key // zero unless a file is being written

@@ -106,7 +106,7 @@ func sweep(dir, spared string) {
 	}
 	var files []fs.FileInfo
 	for _, e := range entries {
-		if info, err := e.Info(); err == nil && strings.HasSuffix(e.Name(), suffix) {
+		if info, err := e.Info(); err == nil && (strings.HasSuffix(e.Name(), suffix) || strings.HasSuffix(e.Name(), volumeSuffix)) {
 			files = append(files, info)
 		}
 	}

@@ -1,0 +1,17 @@
+# Voters whose volumes were not mounted founded an empty store
+
+**Status:** open in part.
+
+**Found by** a model-run reading of the known limits.
+
+**How it showed.** A voter with `--initial-cluster-state new` and no store ID started without its volume. It founded an empty store, and denied a saved key.
+
+**Cause.** Only the data directory knew of the store, though the counter's directory outlasts the volume.
+
+**Fix.** Each start notes beside the counter which device has the data directory. An empty directory on another device founds nothing by itself, and says why. It still joins a cluster, and can be restored, accepted or given to `swapline init`.
+
+**Cost.** One small file. To start afresh on a new volume, an operator deletes it.
+
+**Left.** A reboot takes the note, unless `--counter-dir` is set. The machine then equals a new one, where `new` must found a store, as kubeadm and Helm charts rely on. A directory that was emptied on the same volume founds one too, since that is how users of etcd start afresh.
+
+**Tests.** `TestVoterWhoseVolumeIsNotMountedFoundsNoEmptyStore` (lab/scenarios). `TestWipedFoundersThatHearNoSurvivorDenyNothing` is still expected to fail.
