@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // acceptEach runs `swapline accept` for each of these nodes, once it has stopped.
@@ -211,4 +213,31 @@ func TestAcceptSealsNoFileThatMayLackWritesOfItsLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lossOf returns an error if a node's first answer lacks an acknowledged write.
+func (s *stage) lossOf(n *node, key, value string) error {
+	s.t.Helper()
+	var got string
+	s.eventually("an answer", func() (err error) {
+		got, err = s.tryGet(n, key, false)
+		return err
+	})
+	if got != value {
+		return fmt.Errorf("%s has %q for %q, after %q was acknowledged", n.Name, got, key, value)
+	}
+	return nil
+}
+
+// The founders' disks and all that they hear are the same as if nobody had been added.
+func TestAcceptKeepsAWriteOfASilentMemberThatNobodyKnowsOf(t *testing.T) {
+	s := start(t, 3)
+	voters := s.Voters()
+	s.put(voters[2], "early", "yes")
+	s.growWithout(voters[2])
+	s.KillAll()
+	s.wipe(voters[:2]...)
+	s.acceptEach(voters)
+	s.runWith(foundersFlag(voters...), voters...)
+	knownbug.Fails(t, s.lossOf(voters[2], "saved", "yes"))
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Only the reverted voter runs this build. It must elect none of the old ones that lack the write, and then the one that has it.
@@ -61,4 +63,13 @@ func TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite(t *testing.T)
 	m.serveNothing(reverted, behind)
 	m.run(witness)
 	m.expect("saved", "on two disks", m.Nodes()...)
+}
+
+// It cannot say that it has restarted, and its release elects with any majority.
+func TestRevertedVoterThatStillRunsTheThirdReleaseLosesNoWrite(t *testing.T) {
+	m := startReleased(t, 5)
+	trio, _, disk := m.saveOnThree()
+	m.must(disk.RollBack())
+	m.run(trio...)
+	knownbug.Fails(t, m.lossOf(trio[1], "saved", "on three disks"))
 }

@@ -22,4 +22,11 @@ Founders now ask each listed read replica, so it need not be accepted or started
 
 **Cost.** One small entry a day for each read replica. In a fleet where some are always down, a recovery needs `--give-up`, after reading whom the founders miss.
 
-**What is left.** A read replica that enrolled after the last entry of every surviving disk is on no list. No founder has any trace of it, unless it was accepted and calls, or is in `--wait-for`. The same holds for a member that was added as late.
+**What is left.** A read replica that enrolled after the last entry of every surviving disk is on no list. No founder has any trace of it, unless it runs and calls, a listed read replica lists it, or it is in `--wait-for`. The same holds for a member that was added as late.
+While it is silent, the founders' inputs equal those of a run without it, in which the runbook's steps must give a cluster.
+
+| Idea | Why not |
+|---|---|
+| Require `--wait-for`, or a flag that says there is no other replica | Every lost majority would need it, so the released steps would stop working, and the flag would be passed by habit |
+| Feed a new read replica only once the reachable voters have saved its listing | The survivor that lacks the listing is one that was out of reach |
+| Stop the new cluster when such a replica calls | Both histories have acknowledged writes by then, so nothing more is saved than by `kept/` |
