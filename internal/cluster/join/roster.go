@@ -1,6 +1,7 @@
 package join
 
 import (
+	"context"
 	"iter"
 	"slices"
 
@@ -39,6 +40,12 @@ func (s surveyor) newest(known Roster, answers []answer) Roster {
 		}
 	}
 	return known
+}
+
+// NewestRoster asks the members for the latest membership that any of them has applied.
+func (s surveyor) NewestRoster(ctx context.Context) Roster {
+	known, _ := s.roster() // the store is told of a failed read
+	return s.newest(known, s.survey(ctx, s.othersURLs(nil, known.Members)))
 }
 
 // only returns the member with this ID, if it is listed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/proof"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -25,6 +26,8 @@ type standstill struct {
 	reason atomic.Pointer[error]
 	// waiver is this voter's, which peers hear of in reports. It is used inside drive.
 	waiver waiver
+	// newest is the last membership that the peers were asked for. It belongs to run.
+	newest join.Roster
 }
 
 // A waiver lets any majority elect one leader. It is the term after the latest in the waiting voters' logs, or zero for none.
@@ -98,6 +101,7 @@ func (s *standstill) run(ctx context.Context) {
 func (s *standstill) attend(ctx context.Context) {
 	n, began := s.node, time.Now()
 	if s.voters() == nil {
+		s.askForVoters(ctx)
 		return
 	}
 	defer s.reason.Store(nil)
@@ -159,10 +163,21 @@ func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 	return voters
 }
 
-// isMajority also goes by the voters that this node heard of at its start, as it may have missed a removal. It is called inside drive.
+// isMajority also goes by the peers' voters, as this node may have missed a removal. It is called inside drive.
 func (s *standstill) isMajority(present func(id uint64) bool) bool {
-	n, newest := s.node, s.node.peers.membership.Load()
-	return hasMajority(n.voters, present) || newest != nil && newest.index > n.membersIndex && hasMajority(confState(newest.members).GetVoters(), present)
+	n := s.node
+	return hasMajority(n.voters, present) || s.newest.Index > n.membersIndex && hasMajority(confState(s.newest.Members).GetVoters(), present)
+}
+
+// askForVoters has an unproven voter learn the membership of peers that are ahead.
+func (s *standstill) askForVoters(ctx context.Context) {
+	n := s.node
+	for _, r := range s.heard() {
+		if !n.prover.proven.Load() && r.Applied > max(s.newest.Index, n.Store.Applier.Applied()) {
+			s.newest = n.joiner.NewestRoster(ctx)
+			return
+		}
+	}
 }
 
 // cannotSync reports whether a peer's disk keeps it from voting, so that it is as good as absent.

@@ -11,6 +11,6 @@
 **Fix.** Below cluster version 4, a counter can expose a disk but proves none. From version 4 on, that release cannot open the disk.
 
 **Cost.** Until the version rises, every restart counts as a reboot, so a bare majority waits. Two older tests restart an upgraded voter into a bare majority, which it cannot tell from this loss, so they now run `swapline resume`.
-One of them showed that a voter which has missed a removal saw no majority, and so no wait to explain or end. It now also goes by the membership that it heard at its start.
+One of them showed that a voter which has missed a removal saw no majority, and so no wait to explain or end. It now also asks peers that are ahead for their membership.
 
 **Tests.** `TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite` (lab/scenarios).
