@@ -20,10 +20,12 @@ func TestMostFoundersClocksAheadStartNoClusterInTheFuture(t *testing.T) {
 		s.restore(n, backup)
 	}
 	end := s.trouble(decider, "clock")
-	s.trouble(s.Node(1), "clock")
+	endOther := s.trouble(s.Node(1), "clock")
 	s.run(s.Nodes()...)
 	s.awaitLog(decider, "behind other founders'")
 	end()
+	s.awaitLogNotService(decider, "ahead of other founders'")
+	endOther()
 	if revision, now := s.put(decider, "fence", "taken"), time.Now().UnixMicro(); revision > now {
 		t.Errorf("a write got revision %d at %d", revision, now)
 	}

@@ -14,4 +14,4 @@
 
 **Left.** If all clocks agree and no read replica answers, the founders' inputs are those of a first restore at that time, which must start there. A restore from an archive could still take a floor from its newest era, which was not tried.
 
-**Tests.** `TestOneFoundersWrongClockRepeatsNoRevision` (lab/scenarios), which used to expect a start under those clocks.
+**Tests.** `TestOneFoundersWrongClockRepeatsNoRevision` and `TestMostFoundersClocksAheadStartNoClusterInTheFuture` (lab/scenarios). Both used to expect a start while one clock was ahead.
