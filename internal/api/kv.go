@@ -23,7 +23,8 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 			return nil, err
 		}
 		request.Serializable = true // the file has just been found current
-	} else if err := s.guard.Read(s.credential(ctx), request); err != nil {
+	}
+	if err := s.guard.Read(s.credential(ctx), request); err != nil {
 		return nil, err
 	}
 	if len(request.RangeEnd) > 0 && state.InKeyOrder(request) {

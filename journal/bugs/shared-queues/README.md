@@ -8,6 +8,7 @@
 |---|---|---|
 | [crowd-cuts-short-a-downstreams-reads](crowd-cuts-short-a-downstreams-reads.md) | A crowd at a voter had its read replicas refuse reads early | fixed |
 | [crowd-waits-over-500ms](crowd-waits-over-500ms.md) | A crowd's reads wait over 500 ms in a swap | open in part |
+| [health-key-escapes-the-rate-limit](health-key-escapes-the-rate-limit.md) | A read of the key `health` escaped rate limits | fixed |
 | [large-value-waits-over-500ms](large-value-waits-over-500ms.md) | A read of one large value waited 3 s | fixed |
 | [observe-escapes-the-rate-limit](observe-escapes-the-rate-limit.md) | Observe scanned a prefix for a user who was limited to no reads | fixed |
 | [probes-at-the-connection-limit](probes-at-the-connection-limit.md) | A full client port silenced the metrics port | fixed |
