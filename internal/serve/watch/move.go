@@ -25,15 +25,17 @@ func (h *Hub) MoveAll(reason error) {
 }
 
 // Move ends the stream as [Hub.MoveAll] does, and returns at once.
-func (s *Stream) Move(reason error) { s.moveIf(func() bool { return true }, reason) }
+func (s *Stream) Move(reason error) { s.ifOpen(func() { s.sendAway(reason) }) }
 
 // MoveIfCurrent is Move, unless the client would resume from the past, which a compaction may overtake.
-func (s *Stream) MoveIfCurrent(reason error) { s.moveIf(s.current, reason) }
+func (s *Stream) MoveIfCurrent(reason error) {
+	s.ifOpen(func() { s.onceLevel(func(int64) { s.sendAway(reason) }) })
+}
 
-func (s *Stream) moveIf(may func() bool, reason error) {
+func (s *Stream) ifOpen(task func()) {
 	s.hub.inbox.post(func() {
-		if s.isOpen() && may() {
-			s.sendAway(reason)
+		if s.isOpen() {
+			task()
 		}
 	})
 }

@@ -257,3 +257,25 @@ func TestOutsideWatcherFromTheFloorGetsNoCompactedPreviousValue(t *testing.T) {
 	late.expect("3 PUT out/a=2", "4 PUT out/a=3 was 2")
 	live.expect("3 PUT out/a=2 was 1", "4 PUT out/a=3 was 2")
 }
+
+func TestStreamWithAnOutsideWatcherIsBalancedFromTheHead(t *testing.T) {
+	f := newPartialFixture(t, func() {})
+	c := f.connect(state.Server)
+	c.watch(prefixFrom("out/", 0, false))
+	f.Do(put("out/a", "x"))
+	c.expect("2 PUT out/a=x")
+	head := f.Do(put("other", "x")).Revision
+	for timeout := time.After(patience); ; { // as the balancer does, since a move may come to nothing
+		c.MoveIfCurrent(ErrResume)
+		select {
+		case response := <-c.responses:
+			if err := c.awaitEnd(); response.Header.Revision != head || !errors.Is(err, ErrResume) {
+				t.Fatalf("got %v, and then %v", response, err)
+			}
+			return
+		case <-time.After(time.Second):
+		case <-timeout:
+			t.Fatal("the stream was never moved")
+		}
+	}
+}

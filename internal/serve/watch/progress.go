@@ -16,13 +16,23 @@ type pause struct {
 	// later counts the requests that have come meanwhile.
 	later int
 	limit *time.Timer
+	// then is called once all the watchers are there.
+	then func(revision int64)
 }
 
 // reportProgress speaks for every watcher of the stream, or stays silent; the client asks again.
 func (s *Stream) reportProgress() {
-	h, outside := s.hub, false
-	if p := h.outside.pauses[s]; p != nil {
+	if p := s.hub.outside.pauses[s]; p != nil {
 		p.later++
+	} else if len(s.watchers) > 0 {
+		s.onceLevel(func(revision int64) { s.reply(newResponse(noWatchID, revision)) })
+	}
+}
+
+// onceLevel calls then when all of the stream's watchers have had just what is now the head. It does not if any is behind, or paused.
+func (s *Stream) onceLevel(then func(revision int64)) {
+	h, outside := s.hub, false
+	if h.outside.pauses[s] != nil {
 		return
 	}
 	for _, w := range s.watchers {
@@ -32,17 +42,16 @@ func (s *Stream) reportProgress() {
 			return
 		}
 	}
-	switch {
-	case outside:
-		s.pause()
-	case len(s.watchers) > 0:
-		s.reply(newResponse(noWatchID, h.head()))
+	if outside {
+		s.pause(then)
+	} else {
+		then(h.head())
 	}
 }
 
-func (s *Stream) pause() {
+func (s *Stream) pause(then func(revision int64)) {
 	h := s.hub
-	p := &pause{at: h.head(), began: time.Now(), requests: h.outside.requests}
+	p := &pause{at: h.head(), began: time.Now(), requests: h.outside.requests, then: then}
 	p.limit = time.AfterFunc(progressTimeout, func() { h.inbox.post(func() { s.reviewPause(p) }) })
 	h.outside.pauses[s] = p
 	for _, w := range s.watchers {
@@ -84,7 +93,7 @@ func (h *Hub) answerPauses() {
 			there = there && w.cursor() == p.at+1 && w.firstProgress <= p.at
 		}
 		if there {
-			s.reply(newResponse(noWatchID, p.at))
+			p.then(p.at)
 			s.endPause(p)
 		}
 	}

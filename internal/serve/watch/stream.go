@@ -193,16 +193,6 @@ func (s *Stream) freeID() int64 {
 	return s.nextID - 1
 }
 
-// current reports whether all of the stream's watchers are.
-func (s *Stream) current() bool {
-	for _, w := range s.watchers {
-		if !w.current() {
-			return false
-		}
-	}
-	return true
-}
-
 func (s *Stream) isOpen() bool {
 	_, open := s.hub.streams[s]
 	return open
