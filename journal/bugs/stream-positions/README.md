@@ -19,3 +19,4 @@
 | [watch-moved-before-its-start](watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event | fixed |
 | [compaction-after-a-large-deletion](compaction-after-a-large-deletion.md) | A compaction just after a large deletion cancelled watchers of other keys | fixed |
 | [outside-watch-gets-a-compacted-previous-value](outside-watch-gets-a-compacted-previous-value.md) | A partial replica's watch gave a compacted previous value | fixed |
+| [outside-watch-is-never-balanced](outside-watch-is-never-balanced.md) | A stream that watched outside a partial replica's prefixes was never balanced | fixed |
