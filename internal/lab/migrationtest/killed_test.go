@@ -59,3 +59,21 @@ func TestTheFileOfAKilledEtcdIsNotConfirmedAsItsLastState(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEtcd35ThatWasFrozenAgainInVainIsNotConfirmed(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--backend-batch-interval=1h"}})
+	n, freeze := m.etcd.Node(0), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}
+	for _, change := range []*pb.AlarmRequest{
+		{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}, freeze, {Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE}, freeze,
+	} {
+		m.ok(pb.NewMaintenanceClient(n.Conn()).Alarm(m.ctx, change))
+	}
+	saved := filepath.Join(t.TempDir(), "etcd.db")
+	m.check(n.SaveBackup(m.ctx, saved))
+	m.ok(m.client(m.etcd).Put(m.ctx, "only in the log", ""))
+	n.Kill()
+	output, _ := exec.CommandContext(m.ctx, clustertest.Binary(t), "snapshot", "status", saved, "--last-state-of="+n.DataDir).CombinedOutput()
+	if !strings.Contains(string(output), "only in its log") {
+		t.Errorf("got %s", output)
+	}
+}

@@ -59,6 +59,8 @@ type Options struct {
 // An Archiver keeps an archive up to date with one replica.
 type Archiver struct {
 	Options
+	// tried is closed once the first try to open the directory, which may hang, has set lock and owner.
+	tried chan struct{}
 	lock  io.Closer
 	owner uint64
 	// doubted is set if the newest base may have come from a disk that was set aside, or a state in dispute.
@@ -82,9 +84,9 @@ type Archiver struct {
 
 // Open fails only for a directory that can never do. Run keeps trying one whose disk fails. The caller must Close the result.
 func Open(o Options) (*Archiver, error) {
-	a := &Archiver{Options: o, restarted: wait.NewSignal()}
+	a := &Archiver{Options: o, restarted: wait.NewSignal(), tried: make(chan struct{})}
 	a.doubted.Store(o.Store.Dir.Doubted().Exists())
-	if err := a.openDir(); errors.Is(err, vfs.ErrLocked) {
+	if err := a.tryDir(); errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("another replica is using %s: give each its own directory", o.Dir)
 	} else if errors.Is(err, syscall.ENOTDIR) {
 		return nil, err
@@ -93,6 +95,22 @@ func Open(o Options) (*Archiver, error) {
 	declare.GaugeFunc("swapline_archive_lag_seconds", "Writes acknowledged longer ago than this can be restored from the archive. Infinite until that is first known.", a.Lag)
 	a.gaps = declare.Counter("swapline_archive_gaps_total", "Times that the archive could not go on from its last entry in this cluster.")
 	return a, nil
+}
+
+// tryDir does not wait for a disk that hangs.
+func (a *Archiver) tryDir() error {
+	var err error
+	go func() {
+		defer close(a.tried)
+		err = a.openDir()
+	}()
+	select {
+	case <-a.tried:
+		return err
+	case <-time.After(openPatience):
+		a.Logger.Error("the archive's disk does not answer, so the replica starts without it", "dir", a.Dir)
+		return nil
+	}
 }
 
 // openDir creates the directory if it is missing, and locks it, unless that has been done.
@@ -166,6 +184,11 @@ func (a *Archiver) Hold() uint64 { return a.saved.Load() }
 
 // Run archives until ctx ends.
 func (a *Archiver) Run(ctx context.Context) {
+	select {
+	case <-a.tried:
+	case <-ctx.Done():
+		return
+	}
 	if !a.keepTrying(ctx, a.openDir) {
 		return
 	}
@@ -177,6 +200,16 @@ func (a *Archiver) Run(ctx context.Context) {
 
 // Close unlocks the directory.
 func (a *Archiver) Close() error {
+	select {
+	case <-a.tried:
+		return a.unlock()
+	default:
+		go func() { <-a.tried; _ = a.unlock() }() // nobody is left to tell
+		return nil
+	}
+}
+
+func (a *Archiver) unlock() error {
 	if a.lock == nil {
 		return nil
 	}

@@ -30,10 +30,13 @@ type storedHead struct {
 	Complete time.Time `json:"complete"`
 	// Original tells that file from a copy of it. The fourth release wrote none.
 	Original vfs.Identity `json:"original,omitzero"`
+	// A copy by hard links shares that, and differs in both of these.
+	Path      string       `json:"path,omitzero"`
+	Directory vfs.Identity `json:"directory,omitzero"`
 }
 
 func (h head) write(dir string) error {
-	text, err := json.Marshal(storedHead{h.newest.name(), h.complete, identityOf(dir, h.newest.name())})
+	text, err := json.Marshal(storedHead{h.newest.name(), h.complete, identityOf(dir, h.newest.name()), absolute(dir), identityOf(dir, ".")})
 	if err != nil {
 		return err
 	}
@@ -73,7 +76,14 @@ func isCopy(dir string) bool {
 	var stored storedHead
 	text, err := vfs.ReadFile(filepath.Join(dir, headName))
 	return err != nil || json.Unmarshal(text, &stored) != nil ||
-		stored.Original != (vfs.Identity{}) && !stored.Original.SameFile(identityOf(dir, stored.File))
+		stored.Original != (vfs.Identity{}) && !stored.Original.SameFile(identityOf(dir, stored.File)) ||
+		stored.Directory != (vfs.Identity{}) && stored.Path != absolute(dir) && !stored.Directory.SameFile(identityOf(dir, "."))
+}
+
+// absolute is empty if the working directory is gone.
+func absolute(dir string) string {
+	path, _ := filepath.Abs(dir)
+	return path
 }
 
 func (h head) current() bool { return time.Since(h.complete).Abs() <= currentFor }

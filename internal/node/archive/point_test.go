@@ -2,6 +2,7 @@ package archive
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -28,12 +29,16 @@ func TestARevisionIsNotRestoredFromABaseTakenAfterIt(t *testing.T) {
 
 func TestAFreshCopyNeedsAPoint(t *testing.T) {
 	dir, _ := fixture(t)
-	copied := t.TempDir()
 	if got, err := restore(t, dir, ""); got != "18: a=4" {
 		t.Errorf("the original gave %q and %v", got, err)
 	}
 	time.Sleep(20 * time.Millisecond) // birth times go by the kernel's ticks
-	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	copied := t.TempDir()
+	entries, err := os.ReadDir(dir)
+	must(t, err)
+	for _, e := range entries { // no copy is more like the original
+		must(t, os.Link(filepath.Join(dir, e.Name()), filepath.Join(copied, e.Name())))
+	}
 	if got, err := restore(t, copied, ""); err == nil || !strings.HasSuffix(err.Error(), "pass --until 18") {
 		t.Errorf("its copy gave %q and %v", got, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,4 +83,14 @@ func TestAFailingDirectoryIsOpenedOnceItWorks(t *testing.T) {
 			t.Fatal("the archive did not begin")
 		}
 	}
+}
+
+func TestADirectoryThatHangsDoesNotHoldUpTheStart(t *testing.T) {
+	dir := t.TempDir()
+	must(t, syscall.Mkfifo(filepath.Join(dir, idName), 0o600))
+	a, _ := openOnANewStore(t, dir)
+	writer, err := os.OpenFile(filepath.Join(dir, idName), os.O_RDWR, 0) // which ends the hang
+	must(t, err)
+	<-a.tried
+	must(t, writer.Close())
 }

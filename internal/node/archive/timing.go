@@ -2,6 +2,12 @@ package archive
 
 import "time"
 
+// For archiver.go.
+const (
+	// openPatience is how long a start waits for the directory.
+	openPatience = 5 * time.Second
+)
+
 // For bases.go.
 const (
 	// The directory is looked through every reviewInterval, and sooner after a failure.

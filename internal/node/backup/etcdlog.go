@@ -24,15 +24,16 @@ type etcdLog struct {
 	// applied is the last index in that file, and alarmed is set if the file has a CORRUPT alarm.
 	applied uint64
 	alarmed bool
-	// thawed is set while the last change of alarms was not to raise that one. In etcd 3.5, any other can end its effect.
+	// thawed is set from any other change of alarms, which can end its effect in etcd 3.5, until one is raised where none stood.
 	thawed   bool
+	raisedBy map[uint64]bool
 	checksum uint32
 	// unwritten has the indexes past applied that may change keys, leases, users or roles.
 	unwritten []uint64
 }
 
 func (f etcdFile) log() (*etcdLog, error) {
-	l := &etcdLog{applied: f.number("meta", "consistent_index")}
+	l := &etcdLog{applied: f.number("meta", "consistent_index"), raisedBy: map[uint64]bool{}}
 	return l, each(f, "alarm", func(key []byte, alarm *pb.AlarmMember) error {
 		err := proto.Unmarshal(key, alarm)
 		l.alarmed = l.alarmed || alarm.Alarm == pb.AlarmType_CORRUPT
@@ -126,8 +127,16 @@ func (l *etcdLog) noteEntry(e *raftpb.Entry) {
 	if e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.GetData(), &request) != nil { // or it is of etcd's v2 store
 		return
 	}
-	if a := request.Alarm; a.GetAction() != pb.AlarmRequest_GET {
-		l.thawed = a.Action != pb.AlarmRequest_ACTIVATE || a.Alarm != pb.AlarmType_CORRUPT
+	switch a := request.Alarm; {
+	case a.GetAction() == pb.AlarmRequest_GET:
+	case a.Alarm != pb.AlarmType_CORRUPT:
+		l.thawed = true
+	case a.Action == pb.AlarmRequest_ACTIVATE:
+		l.thawed = l.thawed && len(l.raisedBy) > 0
+		l.raisedBy[a.MemberID] = true
+	default:
+		l.thawed = true
+		delete(l.raisedBy, a.MemberID)
 	}
 	if frozen := l.alarmed && !l.thawed; e.GetIndex() > l.applied && (changesAccounts(&request) || !frozen && changesKeys(&request)) {
 		l.unwritten = append(l.unwritten, e.GetIndex())

@@ -27,3 +27,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [certificates-user-could-be-deleted](certificates-user-could-be-deleted.md) | The user of the migration's certificate could be deleted | fixed |
 | [revoked-lease-is-renewed](revoked-lease-is-renewed.md) | A revoked lease was renewed before the cut | fixed |
 | [paused-etcd-ends-a-lease](paused-etcd-ends-a-lease.md) | A paused leader of etcd ends a renewed lease | a limit |
+| [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | fixed |

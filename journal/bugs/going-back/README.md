@@ -19,3 +19,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [revert-starves-under-a-rate-limit](revert-starves-under-a-rate-limit.md) | `revert` starved itself under a rate limit | fixed |
 | [export-drops-quotas](export-drops-quotas.md) | An export left quotas behind, and did not say so | fixed |
 | [revert-and-a-hung-replica](revert-and-a-hung-replica.md) | `revert` waited for a hung watch, and passed over a hung member of etcd | fixed |
+| [linked-copy-of-an-archive](linked-copy-of-an-archive.md) | A hard-linked copy of an archive restored with no point | fixed |

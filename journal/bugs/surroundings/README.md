@@ -24,3 +24,4 @@
 | [txn-of-many-puts-gets-a-wrong-reply](txn-of-many-puts-gets-a-wrong-reply.md) | A transaction of 256 or more puts got a wrong reply, or crashed its replica | fixed |
 | [archive-disk-at-a-start](archive-disk-at-a-start.md) | A failed archive disk kept its replica down | fixed |
 | [old-leaders-reply-to-many-puts](old-leaders-reply-to-many-puts.md) | An old leader's reply to 256 puts crashed an upgraded replica | fixed |
+| [hung-archive-disk](hung-archive-disk.md) | A hung archive disk kept its replica from starting | fixed |
