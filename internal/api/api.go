@@ -147,7 +147,6 @@ type server struct {
 	limits         state.Limits
 	clientCertAuth bool
 	streams        *streams
-	proxies        clients.Proxies
 	breakers       clients.Breakers
 	withdrawals    *withdrawals
 	observer       observer

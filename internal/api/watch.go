@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -30,6 +31,8 @@ const (
 	eventsPart = 64 << 10
 	// watchHeadBytes holds a response's header and its watch ID, which is field watchIDField.
 	watchHeadBytes, watchIDField = 64, 2
+	// unreachedRevision leaves room for the 1 that etcd's grpc-proxy adds.
+	unreachedRevision = math.MaxInt64 - 1
 )
 
 var errHugeRevision = status.Error(codes.ResourceExhausted, "swapline: one revision has over 2 GiB of events; watch with fragments allowed")
@@ -41,7 +44,7 @@ type watchService struct {
 
 func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	call := rpc.StreamOf(stream.Context())
-	sink, hub := watchSink{call, s.server}, s.replica.Watches()
+	sink, hub := watchSink{call, s.server, new(atomic.Bool)}, s.replica.Watches()
 	if waitsForStart(call) && !s.mayWatch(call) {
 		if err := s.streams.serve(stream.Context(), func() error { return s.awaitReady(stream.Context(), call) }); err != nil {
 			return err
@@ -52,7 +55,9 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()
 		if err == nil {
-			s.proxies.Note(call.Client(), request)
+			if create := request.GetCreateRequest(); create != nil && !clients.LikeProxy(call, create) {
+				sink.direct.Store(true)
+			}
 			watches.Handle(stream.Context(), request)
 		}
 		if errors.Is(err, io.EOF) {
@@ -86,6 +91,18 @@ func (s *server) awaitReady(ctx context.Context, call *rpc.Stream) error {
 type watchSink struct {
 	call   *rpc.Stream
 	server *server
+	direct *atomic.Bool // some create has shown that the client is not etcd's grpc-proxy
+}
+
+// sign completes a header. The proxy keeps a watch that has ended until all its clients cancel it, which Node's never does.
+// Meanwhile it merges into it each new watch of those keys that has reached its last header, so none may ever reach that.
+func (s watchSink) sign(response *pb.WatchResponse) {
+	if response.CompactRevision == 0 || !s.HearsOnlyCompaction() {
+		s.server.sign(response.Header)
+		return
+	}
+	response.Header = s.server.header(0) // reads would wait for a revision that is signed
+	response.Header.Revision = unreachedRevision
 }
 
 // Offer encodes a header once for all the responses in a row that share it.
@@ -98,7 +115,7 @@ func (s watchSink) Offer(responses []watch.Response) (sent int) {
 		head := header
 		switch {
 		case r.Control != nil:
-			s.server.sign(r.Control.Header)
+			s.sign(r.Control)
 			head, err = proto.Marshal(r.Control)
 		case signed == nil || signed.Header.Revision != r.Revision:
 			signed = &pb.WatchResponse{Header: s.server.header(r.Revision)}
@@ -122,7 +139,7 @@ func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
 		}
 		return s.SendPart(events)
 	}
-	s.server.sign(response.Header)
+	s.sign(response)
 	if len(events) == 1 {
 		response.ProtoReflect().SetUnknown(events[0]) // which is marshalled as it is
 	} else {
@@ -174,7 +191,7 @@ func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
 
 func (s watchSink) HearsRefusals() bool { return !clients.Of(s.call).MissesRefusedWatches }
 
-func (s watchSink) HearsOnlyCompaction() bool { return s.server.proxies.Has(s.call.Client()) }
+func (s watchSink) HearsOnlyCompaction() bool { return !s.direct.Load() }
 
 func (s watchSink) AccountIn(pool *memory.Pool) *memory.Account { return s.call.AccountIn(pool) }
 

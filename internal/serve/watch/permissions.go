@@ -98,7 +98,7 @@ func (w *watcher) permitted(rights auth.Permissions) error {
 
 // refuse answers a create that has failed.
 func (s *Stream) refuse(w *watcher, response *pb.WatchResponse, why error) {
-	if w.wantsProgress && s.out.sink.HearsOnlyCompaction() { // a proxy asks for progress on all but its own watch
+	if s.out.sink.HearsOnlyCompaction() {
 		response.WatchId = s.freeID()
 		end := newResponse(response.WatchId, response.Header.Revision)
 		// Whoever watches again from this revision misses nothing, and hears nothing twice.

@@ -23,3 +23,6 @@
 | [retried-lock-waiter-keeps-its-key](retried-lock-waiter-keeps-its-key.md) | A waiter that asked again and then gave up kept its key | fixed |
 | [dark-endpoint-costs-leases](dark-endpoint-costs-leases.md) | A dark endpoint costs a Go client with no pings its leases | open |
 | [withdrawal-gives-go-election-two-leaders](withdrawal-gives-go-election-two-leaders.md) | A Campaign call that had ended deletes the key of a waiting Go Election | open |
+| [restart-silences-watches-behind-grpc-proxy](restart-silences-watches-behind-grpc-proxy.md) | A restart silenced watches behind etcd's grpc-proxy once their token had expired | fixed |
+| [proxy-behind-nginx-still-silenced](proxy-behind-nginx-still-silenced.md) | With nginx between etcd's grpc-proxy and the cluster, a new password still silenced other users' watches | fixed |
+| [node-watch-silent-after-proxy-refusal](node-watch-silent-after-proxy-refusal.md) | Behind etcd's grpc-proxy, a Node client's ended watch silenced all later watches of its key | fixed |
