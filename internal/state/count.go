@@ -73,7 +73,7 @@ func (q *query) count(rest schema.Span, revision int64) (int64, error) {
 		if _, hidden, err := NextMirrored(q.r); err != nil {
 			return 0, err
 		} else if !hidden {
-			return q.countNewest(counter, rest)
+			return q.countCheaply(counter, rest)
 		}
 	}
 	if q.lists == nil {

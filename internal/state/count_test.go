@@ -65,6 +65,42 @@ func TestPagedListIsCountedOnce(t *testing.T) {
 	}
 }
 
+// Promises: size-4.
+func TestCountsBetweenManyPutsAreExactAndTakeFewSteps(t *testing.T) {
+	const puts = 1000
+	for _, whole := range []bool{false, true} {
+		n := newNode(t)
+		request := txn()
+		for i := range puts {
+			count := keys(numbered(i), numbered(i+2))
+			if whole {
+				count = keys("k", "l")
+			}
+			count.CountOnly = true
+			request.Success = append(request.Success, op(put(numbered(i), "v")), op(count))
+		}
+		batch := n.Begin()
+		result, err := Apply(batch, batch.Mark().Index+1, 1, n.command(Server, request), true, &Effects{})
+		n.check(err)
+		batch.Publish()
+		view := n.Pin()
+		q := query{keyspace: keyspaceOf(view), ctx: t.Context()}
+		reply, err := result.unread.reply(&q)
+		view.Release()
+		n.check(err)
+		for i := range int64(puts) {
+			want := int64(1)
+			if whole {
+				want = i + 1
+			}
+			same(t, "count", reply.(*pb.TxnResponse).Responses[2*i+1].GetResponseRange().Count, want)
+		}
+		if q.steps > 50*puts {
+			t.Errorf("%d counts took %d steps (of the whole span: %v)", puts, q.steps, whole)
+		}
+	}
+}
+
 func TestCountsOfAnotherClusterAreNotReused(t *testing.T) {
 	querier, req := new(Querier), keys("k", "l")
 	req.Limit = 1

@@ -39,6 +39,7 @@ type query struct {
 	mostSteps  int // of a small list; zero for any other read
 	replyBytes int
 	lists      *listMemory   // nil if nothing is remembered between requests
+	lastCount  *lastCount    // nil unless this is the reply to a transaction that writes
 	claim      *memory.Claim // nil if the reply is not for a client
 	mostBytes  int           // of the reply, if that is less than any reply may have
 }

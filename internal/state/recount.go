@@ -6,6 +6,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 	"sort"
 
@@ -13,13 +14,38 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// countNewest counts the keys of a span at q's revision, by taking later changes off the index's count.
-func (q *query) countNewest(index backend.Counter, s schema.Span) (int64, error) {
-	count, countErr := index.Count(schema.IndexBucket, s.From, s.To)
+// fewSteps are allowed to any first try at a count.
+const fewSteps = 16
+
+// countCheaply counts the keys of a span at q's revision, by a walk of either the later changes or the span.
+// The length of neither is known, since deleted keys are visited too, so each gets more steps in turn.
+func (q *query) countCheaply(index backend.Counter, s schema.Span) (int64, error) {
+	newest, err := q.indexed(index, s)
+	if err != nil {
+		return 0, err
+	}
+	if q.mostSteps != 0 {
+		return q.countBack(newest, s)
+	}
+	defer func() { q.mostSteps = 0 }()
+	for steps := fewSteps + 2*int(newest); ; steps *= 4 {
+		q.mostSteps = q.steps + steps
+		if count, err := q.countBack(newest, s); !errors.Is(err, ErrNotSmall) {
+			return count, err
+		}
+		q.mostSteps = q.steps + steps
+		if count, err := q.countEach(s, q.revision, nil); !errors.Is(err, ErrNotSmall) {
+			return count, err
+		}
+	}
+}
+
+// countBack takes the changes after q's revision off the index's count of a span.
+func (q *query) countBack(count int64, s schema.Span) (int64, error) {
 	j, err := loadJob(q.r)
 	from := q.end(q.revision)
 	atMark := from.revision > q.r.Mark().Revision
-	if err = cmp.Or(countErr, err); err != nil || j == nil && atMark {
+	if err != nil || j == nil && atMark {
 		return count, err
 	}
 	if j != nil && j.shown && atMark {
@@ -36,8 +62,44 @@ func (q *query) countNewest(index backend.Counter, s schema.Span) (int64, error)
 			count, from = count-gained+deleted, locator{j.base + 1, r.end}
 		}
 	}
-	gained, err := q.gained(s, from, locator{revision: math.MaxInt64})
+	gained, err := q.gainedSince(s, from)
 	return count - gained, err
+}
+
+// A lastCount lets a reply's next count go on from the one before, if both are of one span.
+type lastCount struct {
+	span    schema.Span
+	indexed int64
+	from    locator // zero if gained is not known
+	gained  int64   // through all changes from there on
+}
+
+// indexed returns the index's count of a span, which becomes that of q's last count.
+func (q *query) indexed(index backend.Counter, s schema.Span) (int64, error) {
+	last := q.lastCount
+	if last != nil && last.span.From != nil && bytes.Equal(last.span.From, s.From) && bytes.Equal(last.span.To, s.To) {
+		return last.indexed, nil
+	}
+	count, err := index.Count(schema.IndexBucket, s.From, s.To)
+	if last != nil && err == nil {
+		*last = lastCount{span: s, indexed: count}
+	}
+	return count, err
+}
+
+// gainedSince is gained to the end of the changes, for the span that was last given to indexed.
+func (q *query) gainedSince(s schema.Span, from locator) (keys int64, err error) {
+	last := q.lastCount
+	if last != nil && last.from != (locator{}) && !from.before(last.from) {
+		keys, err = q.gained(s, last.from, from)
+		keys = last.gained - keys
+	} else {
+		keys, err = q.gained(s, from, locator{revision: math.MaxInt64})
+	}
+	if last != nil && err == nil {
+		last.from, last.gained = from, keys
+	}
+	return keys, err
 }
 
 // gained returns how many more keys a span has through the changes in [from, to).

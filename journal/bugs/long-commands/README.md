@@ -44,3 +44,4 @@
 | [repeated-deletions-walk-dead-keys](repeated-deletions-walk-dead-keys.md) | A transaction that deleted one large range many times stopped all writes | fixed |
 | [large-deletion-is-not-logged](large-deletion-is-not-logged.md) | A large deletion was not logged if its reply was lost, nor a revocation at a partial replica | fixed |
 | [nested-transactions-cost-leases](nested-transactions-cost-leases.md) | Transactions that nested very many empty ones cost short leases | fixed |
+| [many-counts-in-a-write-lose-its-reply](many-counts-in-a-write-lose-its-reply.md) | A transaction of many puts and counts was applied, and its reply was lost | fixed |
