@@ -44,6 +44,8 @@ type Options struct {
 	// Peers are the other members, and MoveLeader passes the lead to one.
 	Peers      members.Peers
 	MoveLeader func(ctx context.Context, to uint64) error
+	// WaivePriority says whether this voter does without its priority for the lead. It is nil if the voter has none.
+	WaivePriority func(bool)
 	// Stop ends the replica.
 	Stop    func(error)
 	Logger  *slog.Logger
@@ -79,6 +81,11 @@ func New(opts Options, confirm func(context.Context) error) (_ *Migration, err e
 // Run does the leader's work whenever this replica leads, until the cut or the end of ctx.
 func (m *Migration) Run(ctx context.Context) {
 	defer m.etcd.Close()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	if m.configured() && m.opts.WaivePriority != nil {
+		tasks.Go(func() { m.tendPriority(ctx) })
+	}
 	var trusting sync.WaitGroup
 	defer trusting.Wait()
 	if m.opts.Voter && !m.configured() {

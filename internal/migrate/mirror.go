@@ -38,6 +38,8 @@ type mirror struct {
 	// cleared counts those of [etcd.Cluster.Doubts] that a comparison has followed, and doubted asks for one.
 	cleared atomic.Int64
 	doubted wait.Signal
+	// reached is set if etcd answered this replica's last probe.
+	reached atomic.Bool
 }
 
 const allWrites = math.MaxInt32

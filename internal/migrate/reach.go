@@ -4,6 +4,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/wait"
@@ -35,11 +36,31 @@ func (m *mirror) giveWay(ctx context.Context) {
 	}
 }
 
+// tendPriority keeps this voter's priority from bringing it the lead while it has not reached etcd, until the cut.
+// It probes seldom, and not after a success, since a cut takes a follower's calls for another client's.
+func (m *mirror) tendPriority(ctx context.Context) {
+	ctx, cancel := m.untilCut(ctx)
+	defer cancel()
+	for ctx.Err() == nil {
+		for pause := pollPause; m.Active() && !m.reached.Load() && ctx.Err() == nil; pause = min(2*pause, longestReachPause) {
+			if m.opts.WaivePriority(true); m.reach(ctx) != nil {
+				wait.Sleep(ctx, pause)
+			}
+		}
+		m.opts.WaivePriority(false)
+		wait.Sleep(ctx, pollPause)
+	}
+}
+
 // ServeReach answers [peer.CallEtcdReach].
 func (m *mirror) ServeReach(ctx context.Context, _ []byte) ([]byte, error) { return nil, m.reach(ctx) }
 
 func (m *mirror) reach(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reachLimit)
 	defer cancel()
-	return m.etcd.Reach(ctx)
+	err := m.etcd.Reach(ctx)
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		m.reached.Store(err == nil)
+	}
+	return err
 }

@@ -64,4 +64,6 @@ const (
 const (
 	// reachLimit is how long etcd has to answer a voter. A leader that gets no answer twice gives way to one that does.
 	reachLimit = time.Second
+	// longestReachPause is the most time between two probes by a voter that has waived its priority.
+	longestReachPause = time.Minute
 )

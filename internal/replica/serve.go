@@ -79,9 +79,13 @@ func (r *Replica) wireWrites() (err error) {
 			return err
 		},
 	})
+	var waivePriority func(bool)
+	if c.Place.Priority > 0 && !c.readReplica {
+		waivePriority = func(waive bool) { r.node.Succession.WaivePriority(waive) }
+	}
 	r.migration, err = migrate.NewRouter(migrate.RouterOptions{
 		Options: migrate.Options{
-			Source: c.MigrateFrom, Voter: !c.readReplica, Store: r.store, Routes: r.routes, Stop: r.stop,
+			Source: c.MigrateFrom, Voter: !c.readReplica, Store: r.store, Routes: r.routes, Stop: r.stop, WaivePriority: waivePriority,
 			Peers: r.peers, MoveLeader: func(ctx context.Context, to uint64) error { return r.node.Succession.MoveLeader(ctx, to) },
 			Propose: r.writes.Propose, MayEnableAuth: r.port.MayEnableAuth, Logger: c.Logger, Metrics: c.Metrics,
 			ReadIndex: func(ctx context.Context) (uint64, error) { return r.indexes.Committed(ctx, 1, batch.Prompt) },

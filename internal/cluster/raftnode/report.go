@@ -48,6 +48,8 @@ type report struct {
 	Unanswered uint32
 	// BlockedTerm, if not zero, is the term whose leader takes no calls from it.
 	BlockedTerm uint64
+	// PriorityWaived is set while its priority is not to bring it the lead.
+	PriorityWaived bool
 }
 
 func (r report) frame() []byte {
@@ -78,6 +80,7 @@ func (rp *reporter) report() report {
 		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
+		PriorityWaived: n.Succession.priorityWaived.Load(),
 	}
 }
 
@@ -99,8 +102,12 @@ func (rp *reporter) hear(from uint64, r report) {
 	n.peers.record(from, r)
 	address, _ := n.links.address(from)
 	address.Member = from
+	place := n.Health.PlaceOf(from)
+	if r.PriorityWaived {
+		place.Priority = 0
+	}
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
-		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Cold: r.Cold, Place: n.Health.PlaceOf(from),
+		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Cold: r.Cold, Place: place,
 	})
 	n.prover.hear(from, r)
 	rp.learnCommit(from, r)

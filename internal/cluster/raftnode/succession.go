@@ -16,7 +16,11 @@ import (
 type Succession struct {
 	node              *Node
 	prioritiesIgnored atomic.Bool
+	priorityWaived    atomic.Bool
 }
+
+// WaivePriority says whether a leader is to take this node's priority for zero when it passes on the lead.
+func (s *Succession) WaivePriority(waive bool) { s.priorityWaived.Store(waive) }
 
 // IgnorePriorities says whether this node keeps the lead though another voter outranks it.
 func (s *Succession) IgnorePriorities(ignore bool) { s.prioritiesIgnored.Store(ignore) }

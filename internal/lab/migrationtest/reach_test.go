@@ -80,6 +80,50 @@ func TestALeaderThatCannotReachEtcdGivesWayToAVoterThatCan(t *testing.T) {
 }
 
 // Promises: move-2.
+func TestPriorityBringsNoVoterTheLeadUntilItReachesEtcd(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	link := m.newLink()
+	m.ours = clustertest.Start(t, cluster.Options{Size: 3, NodeFlags: func(index int) []string {
+		if index == 0 {
+			return []string{from(link.url), "--leader-priority=1"}
+		}
+		return []string{from(m.etcd.Endpoints()...)}
+	}})
+	preferred := m.ours.Node(0)
+	awaitLeading := func(want bool) {
+		m.eventually(func() error {
+			leader, err := m.ours.Leader(m.ctx)
+			if err == nil && (leader == preferred) != want {
+				err = fmt.Errorf("%s leads", leader.Name)
+			}
+			return err
+		})
+	}
+	handOvers := func() (n int) {
+		for _, node := range m.ours.Nodes() {
+			n += strings.Count(node.Log(), "handing the lead to a preferred voter")
+		}
+		return n
+	}
+	requireNoHandOver := func(when string) {
+		before := handOvers()
+		if time.Sleep(5 * time.Second); handOvers() != before {
+			t.Fatal("the voter was handed the lead", when)
+		}
+	}
+	awaitLeading(true)
+	link.dark.Store(true)
+	awaitLeading(false)
+	requireNoHandOver("after it had given way")
+	m.check(preferred.Restart())
+	requireNoHandOver("after its restart")
+	link.dark.Store(false)
+	awaitLeading(true)
+	m.requireWritesSoon()
+	m.cut()
+}
+
+// Promises: move-2.
 func TestALearnerOfEtcdIsPassedOver(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1})
 	voter, peers, clients := m.etcd.Node(0), "http://"+clustertest.FreeAddress(t), "http://"+clustertest.FreeAddress(t)

@@ -10,7 +10,7 @@
 
 **Fix.** The leader probes etcd. After a failure it asks the voters by `CallEtcdReach`, and after a second it passes the lead to one that succeeded. Earlier releases lack the call, and are not chosen. A mixed cluster was not tested.
 
-**What is left.** By the code, a voter that is preferred as the leader takes the lead back now and then, and gives way again.
+**What it missed.** A preferred voter [took the lead back](priority-returns-the-lead-to-a-voter-without-etcd.md).
 
 **Cost.** Five reads of etcd a second, and a new peer call.
 
