@@ -11,7 +11,7 @@ Several such disks, or one and `swapline resume`, would lose the write. 9055fe2 
 
 **Fix.** Every batch's mark is synced before it is acknowledged. The timer, and the rules for when one sync would do, are gone. Voters still tell their peers of a timed wait, since f7ed10af goes by that.
 
-**Cost.** A second sync in each batch. See [what the fixes cost](../../measurements/cost-of-the-fixes.md).
+**Cost.** A second sync in each batch. See [what the fixes cost](../../measurements/cost-of-the-fixes-since-f7ed10af.md).
 
 **Test.** `TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside` replaces `TestWriteSurvivesTheLossOfAnUnmarkedBatch`, whose stalled mark would now stall the write. It asks for the same, and also that the voter finds the loss alone.
 `TestOneSyncIsEnoughOnlyWhereADiskMustBeProven` went with the rule that it tested.
