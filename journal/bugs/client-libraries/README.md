@@ -26,3 +26,5 @@
 | [restart-silences-watches-behind-grpc-proxy](restart-silences-watches-behind-grpc-proxy.md) | A restart silenced watches behind etcd's grpc-proxy once their token had expired | fixed |
 | [proxy-behind-nginx-still-silenced](proxy-behind-nginx-still-silenced.md) | With nginx between etcd's grpc-proxy and the cluster, a new password still silenced other users' watches | fixed |
 | [node-watch-silent-after-proxy-refusal](node-watch-silent-after-proxy-refusal.md) | Behind etcd's grpc-proxy, a Node client's ended watch silenced all later watches of its key | fixed |
+| [stm-fails-when-the-leader-pauses](stm-fails-when-the-leader-pauses.md) | A pause of the leader failed Go's STM | fixed |
+| [node-shut-out-by-a-pause-of-the-leader](node-shut-out-by-a-pause-of-the-leader.md) | A pause of the leader shut Node's client out for 5 s | fixed |
