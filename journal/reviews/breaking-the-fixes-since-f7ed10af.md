@@ -1,0 +1,39 @@
+# Tries at breaking the fixes since f7ed10af
+
+All were model-run, on real processes, on a machine that other work kept busy. So none checked the limit of 500 ms. Each find has its entry under [bugs](../bugs/README.md).
+
+Of the first 24 finds, about half came from a fix, and most of the rest were holes that a fix had left. Random faults found almost none: reading each change did.
+
+| Part, and build | Finds | What held |
+|---|---|---|
+| The core, a6822b08 | 5 | Eight recorded runs on five voters and three read replicas: 234,563 calls, 198 faults and 168 swaps, with no lost write or wrong key. Four were rolling upgrades. Two more runs were void through the harness |
+| Clients, a6822b08 | 7 | Six runs of mixed clients with TLS, users and 128 MiB. kube-apiserver through 45 faults and 14 swaps. 15,000 nested transactions against etcd |
+| The operator's tools, a6822b08 | 6, and a loss seen once | Three migrations under faults, with 57,581 writes. Upgrades and ways back from two releases. Six exports |
+| Promotions, the archive and `accept`, 6d3d86fd | 6 | 22 promotions with founders killed, 180 restores from archives, and 40 set-ups of `accept` |
+
+## Changed tests
+
+Each was read by a reviewer who had not written it.
+
+| Test | Verdict |
+|---|---|
+| The simulator's `checkArchive` and `TestABaseWithAJobInIt…`, as of 7347aa39 | Weaker: no restore without a target, and no check of the refusal during a large write |
+| The simulator's `force` | As strict. It names every machine that is off, so only the stories meet the refusal |
+| `TestACutIsRefusedIfTheStoresDiffer`, `TestALockWaiterWhoseKeyIsTakenBack…` | A new set-up, and the same verdict |
+| The comparison with etcd | One narrow exception, which requires that a stranger's empty transaction is refused |
+| The tests of forced promotions, planned switches and sick endpoints, and the simulator's timed failures | Stricter |
+
+## Leads that nobody has followed
+
+- A nested transaction of 100,000, 200,000 and 400,000 puts stopped other writes for 2.8, 7.7 and 22 s: each step walks the whole request.
+- Thousands of counts that alternate between large ranges may still lose a write's reply.
+- Ties in a sorted range with a limit are not in key order. Nobody compared that with etcd.
+- By reading, `--hold-cluster-version 5` does not hold a cluster at 4, though the manual says "or a lower one".
+- A Node client that only watches lost its watch at a reconnection after its token's TTL.
+- `etcdctl watch` often exits with `no leader` when one link is cut.
+- Failed cuts from etcd 3.5 gave clients nine false `database space exceeded` errors. One cut named Swapline's own calls as other clients'.
+- `Claim.precedes` drops a read replica of an older cluster, even if that went on after the newer was founded. An unlisted read replica whose disk is set aside never calls.
+- Changes of users after an archive's last revision may be out of reach of any `--until`.
+- The locators of a partial replica's leap or file are outside the memory budget, and a file that begins in a feed passes `Busy`.
+- Not run in a mixed cluster: a leader that hears nobody or gets no large packets, and turning a switch back.
+- Not covered: power cuts, disk faults and large files in recorded runs; nginx under faults; a crowd of logins in a long swap; `--etcd-is-gone`; TLS in a migration.
