@@ -14,6 +14,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -49,6 +50,9 @@ const messageSlack = 512 << 10
 // errDoNotResend is for npm's etcd3, which sends a write again after Unavailable and six other codes.
 // Of the rest, only this one does not say that the request was refused.
 var errDoNotResend = status.Error(codes.DataLoss, "swapline: the write was applied, but there is no room for its reply")
+
+// errUnknownDoNotResend takes the place of a time-out for that client.
+var errUnknownDoNotResend = status.Error(codes.DataLoss, "swapline: the write timed out, and may have been applied")
 
 // Options describes the client side of one replica.
 type Options struct {
@@ -225,6 +229,8 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 	if s.observer.wrote(call, request, reply, err); clients.Of(call).ResendsWrites {
 		if state.ReplyWasDropped(err) {
 			return none, errDoNotResend
+		} else if errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			return none, errUnknownDoNotResend
 		}
 		call.IfReplyIsDropped(errDoNotResend)
 	}

@@ -36,5 +36,8 @@ The client also repeats a write after errors that it makes up itself. The repeat
 A write on its way to a failing leader still gets `Unavailable`, as from etcd and as the releases' manual says. `DataLoss` there would fail programs at
 every election that now ride through it, and a replica that dies would have the write repeated all the same.
 
+**That was later reversed.** Since cluster version 4 a surviving replica learns a write's outcome through an election, so a time-out is rare, and a repeat after one is a second write.
+Node now gets `DataLoss` for it. `TestNodeIsNotToldToRepeatAWriteWhoseOutcomeIsUnknown` failed without that. The two triggers in the table are left.
+
 A model-run test of the fix gave the client each of the 16 codes from a mock. It sent a put three times after each of the seven above, so no code that the releases' manual
 gives for an unknown outcome stops it. Under a leader of 1a11b0e, Node's write at an upgraded follower got `DataLoss` and applied once.
