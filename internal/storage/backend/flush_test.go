@@ -24,6 +24,7 @@ func TestFileIsCleanedAndShrinksWithoutBeingAsked(t *testing.T) {
 	r.flush()
 	before, _ := r.Size()
 	r.compact(199_000)
+	defer func() { t.Logf("from %d bytes to %+v", before, r.view.Load().base.usage) }()
 	waittest.Until(t, "the file is a tenth of its size", func() bool { size, _ := r.Size(); return size < before/10 })
 	r.expect(200_000)
 }
