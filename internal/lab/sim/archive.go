@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -49,9 +51,30 @@ func (o operator) checkArchive() {
 	o.must(err)
 
 	newest := status.Spans[len(status.Spans)-1]
-	got, err := o.restoreArchive(dir, o.pointIn(newest, newest.To.Revision))
-	if o.must(err); got.Header.Revision < last.revision {
-		o.must(fmt.Errorf("the archive ends at revision %d, though its lag has covered %d", got.Header.Revision, last.revision))
+	o.restoreNewest(dir, o.pointIn(newest, newest.To.Revision), last.revision)
+	if _, _, err := o.restoreArchive(dir, archive.Target{}); !strings.Contains(fmt.Sprint(err), "it is a copy") {
+		o.must(errors.Join(errors.New("a restore with no target did not refuse a copy as one"), err))
+	}
+	o.must(hideCopying(dir))
+	if reached := o.restoreNewest(dir, archive.Target{}, last.revision); reached.Index != newest.To.Index {
+		o.must(fmt.Errorf("a restore with no target ends at entry %d, and the archive at %d", reached.Index, newest.To.Index))
+	}
+
+	span := pick(o.random, status.Spans)
+	revision := span.To.Revision - o.random.Int64N((span.To.Revision-span.From.Revision)*9/10+1)
+	target := o.pointIn(span, revision)
+	if got, _, err := o.restoreArchive(dir, target); err == nil && got.Header.Revision > revision {
+		o.must(fmt.Errorf("a restore to revision %d gave %d", revision, got.Header.Revision))
+	} else if text := fmt.Sprint(err); !strings.Contains(text, "each have a revision") && !strings.Contains(text, "during a large write") {
+		o.must(err)
+	}
+}
+
+// restoreNewest requires a restore to reach a revision that the lag has covered, with the keys that the cluster has.
+func (o operator) restoreNewest(dir string, target archive.Target, covered int64) archive.Point {
+	got, reached, err := o.restoreArchive(dir, target)
+	if o.must(err); got.Header.Revision < covered {
+		o.must(fmt.Errorf("the archive ends at revision %d, though its lag has covered %d", got.Header.Revision, covered))
 	}
 	o.await(o.machines[0], "list its keys", func(ctx context.Context) error {
 		want, err := pb.NewKVClient(o.machines[0].conn()).Range(ctx, everything(got.Header.Revision))
@@ -60,15 +83,7 @@ func (o operator) checkArchive() {
 		}
 		return err
 	})
-
-	span := pick(o.random, status.Spans)
-	revision := span.To.Revision - o.random.Int64N((span.To.Revision-span.From.Revision)*9/10+1)
-	target := o.pointIn(span, revision)
-	if got, err = o.restoreArchive(dir, target); err == nil && got.Header.Revision > revision {
-		o.must(fmt.Errorf("a restore to revision %d gave %d", revision, got.Header.Revision))
-	} else if text := fmt.Sprint(err); !strings.Contains(text, "each have a revision") && !strings.Contains(text, "during a large write") {
-		o.must(err)
-	}
+	return reached
 }
 
 // pointIn names a revision of a span. Its first has only a time.
@@ -104,10 +119,26 @@ func copyOut(from, to string) error {
 	return err
 }
 
-// restoreArchive returns the keys that a restore on a spare machine gives.
-func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.RangeResponse, _ error) {
-	err := o.newMachine("restorer").command("restore", func(p *process) error {
-		if _, err := archive.Restore(o.ctx, dir, p.dataDir, target, backup.Options{KeepRevision: true}, new(archive.Progress)); err != nil {
+// hideCopying lets a copy pass for the original, which a restore cannot read from a simulated disk.
+// It leaves only what the fourth release wrote in the head.
+func hideCopying(dir string) error {
+	var head struct {
+		File     string `json:"file"`
+		Complete string `json:"complete"`
+	}
+	path := filepath.Join(dir, "0-newest")
+	text, err := os.ReadFile(path)
+	if err = cmp.Or(err, json.Unmarshal(text, &head)); err != nil {
+		return err
+	}
+	text, _ = json.Marshal(head) // it has only strings
+	return os.WriteFile(path, text, 0o600)
+}
+
+// restoreArchive returns the keys and the point that a restore on a spare machine gives.
+func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.RangeResponse, reached archive.Point, _ error) {
+	err := o.newMachine("restorer").command("restore", func(p *process) (err error) {
+		if reached, err = archive.Restore(o.ctx, dir, p.dataDir, target, backup.Options{KeepRevision: true}, new(archive.Progress)); err != nil {
 			return err
 		}
 		path, err := backend.NewestFile(datadir.LiveIn(p.dataDir).State())
@@ -122,5 +153,5 @@ func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.Ra
 		keys, _ = reply.(*pb.RangeResponse)
 		return errors.Join(err, image.Close())
 	})
-	return keys, err
+	return keys, reached, err
 }

@@ -11,3 +11,4 @@
 | [python-test-mixes-its-lines](python-test-mixes-its-lines.md) | The Python test of lost rights failed now and then | fixed |
 | [recorder-takes-its-certificate-for-no-credential](recorder-takes-its-certificate-for-no-credential.md) | The recorder reported answers without a credential on a sound cluster | fixed |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Three tests that failed now and then | fixed |
+| [archive-tests-lost-their-reach](archive-tests-lost-their-reach.md) | Two tests of the archive checked less after a fix | fixed |

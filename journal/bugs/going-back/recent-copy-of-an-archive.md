@@ -8,7 +8,7 @@
 
 **Fix.** `0-newest` has the birth time and inode of the file that it names, and a copy of any age needs `--until`. A snapshot of the volume keeps both, so the rule of a minute stays for that, and for what the fourth release wrote.
 
-**Test.** `TestAFreshCopyNeedsAPoint`. The simulator, which restores from a copy, now names the newest revision.
+**Test.** `TestAFreshCopyNeedsAPoint`. The simulator requires the refusal too.
 
 The same review left that a revision which only an abandoned era has is restored from that era. That stays: it is how writes that a rollback lost are got back,
 no other state in the archive has that revision, and a revision that two eras have is refused.
