@@ -90,9 +90,6 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 		defer client.Close()
 		plan.Present, err = revert.Present(ctx, client.ActiveConnection(), plan.Prefix)
 	}
-	if err == nil && plan.Write {
-		plan.BeforeCut, err = beforeCut(ctx, client.ActiveConnection())
-	}
 	switch plan.Seen = cmp.Or(plan.Seen, plan.Present); {
 	case !overdue.Stop():
 		return fmt.Errorf("no replica answered at --endpoints within %v", c.Timeout)
@@ -103,23 +100,25 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 	case plan.Seen < plan.To || plan.Seen > plan.Present:
 		return fmt.Errorf("--seen must be from %d to %d", plan.To, plan.Present)
 	}
+	plan.BeforeCut = plan.Write && mayBeBeforeCut(ctx, client.ActiveConnection())
 	return forOperator(runRevert(ctx, client.ActiveConnection(), plan))
 }
 
-// beforeCut reports whether the cluster passes its writes on to etcd. One that never did has no migration to report on.
-func beforeCut(ctx context.Context, conn grpc.ClientConnInterface) (bool, error) {
+// mayBeBeforeCut is false if the cluster says that it passes no writes on to etcd. A leader of 9055fe2 cannot say.
+func mayBeBeforeCut(ctx context.Context, conn grpc.ClientConnInterface) bool {
+	ctx, cancel := context.WithTimeout(ctx, migrateStatusLimit)
+	defer cancel()
 	order, _ := json.Marshal(migrate.Order{Verb: migrate.Status}) // it always encodes
 	var reply wrapperspb.BytesValue
 	switch err := conn.Invoke(ctx, api.OrderMigration, wrapperspb.Bytes(order), &reply); status.Code(err) {
 	case codes.OK:
 	case codes.FailedPrecondition, codes.Unimplemented:
-		return false, nil
+		return false
 	default:
-		return false, err
+		return true
 	}
 	var report migrate.Report
-	err := json.Unmarshal(reply.Value, &report)
-	return report.Serves() && !report.Done(), err
+	return json.Unmarshal(reply.Value, &report) != nil || report.Serves() && !report.Done()
 }
 
 // runRevert prints a line for each key, and then what to do next.

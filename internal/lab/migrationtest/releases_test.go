@@ -58,3 +58,15 @@ func TestACutDoesNotTrustTheMetricsOfAnEarlyEtcd36(t *testing.T) {
 	m.check(m.run(false, "cannot tell whether etcd has other clients", "cut"))
 	m.cut("--ignore-clients")
 }
+
+// Promises: move-3.
+func TestAMemberOfEtcd35ThatWasNeverHeardCountsAsShortOfRoom(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 3, Command: []string{"etcd-3.5"}})
+	m.etcd.Node(2).Kill()
+	m.follow(1)
+	m.cut("--ignore-clients")
+	raised, err := m.client(m.etcd).AlarmList(m.ctx)
+	if m.check(err); len(raised.Alarms) != 2 {
+		t.Errorf("the fence is %v, which a space alarm of the absent member would lift", raised.Alarms)
+	}
+}

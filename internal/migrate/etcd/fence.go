@@ -22,15 +22,20 @@ const ampleRoom = 64 << 20
 
 // Fence returns the alarms that fence this etcd, in the order in which to raise them.
 func (c *Cluster) Fence(ctx context.Context) []pb.AlarmType {
-	var early atomic.Bool
+	var early, short atomic.Bool
 	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
 		m := c.members[i]
-		if _ = c.greet(ctx, m); m.status.Load() != nil && m.before(stacksAlarms) && !c.hasAmpleRoom(ctx, m) { // one that is down counts as it last was
-			early.Store(true)
+		switch _ = c.greet(ctx, m); {
+		case m.status.Load() == nil: // never heard, so it is taken to run what the others do
+			short.Store(true)
+		case m.before(stacksAlarms): // one that is down counts as it last was
+			if early.Store(true); !c.hasAmpleRoom(ctx, m) {
+				short.Store(true)
+			}
 		}
 		return nil
 	})
-	if early.Load() {
+	if early.Load() && short.Load() {
 		return []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT}
 	}
 	return []pb.AlarmType{pb.AlarmType_CORRUPT}
