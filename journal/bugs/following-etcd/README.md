@@ -29,3 +29,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [paused-etcd-ends-a-lease](paused-etcd-ends-a-lease.md) | A paused leader of etcd ends a renewed lease | a limit |
 | [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | fixed |
 | [priority-returns-the-lead-to-a-voter-without-etcd](priority-returns-the-lead-to-a-voter-without-etcd.md) | `--leader-priority` kept returning the lead to a voter that could not reach etcd | fixed |
+| [unheard-member-lifts-the-fence](unheard-member-lifts-the-fence.md) | A member of etcd 3.5 that was down for the cut lifted the fence | fixed |

@@ -14,3 +14,6 @@ And in one run of three, before a migration's cut, a member of etcd was paused f
 **Cost.** Before a cut, such a revert also stops if a replica dies under it. It can be run again.
 
 **Tests.** `TestRevertLeavesAReplicaThatHangsWithItsWatch` and `TestRevertBeforeACutRecreatesNoKeyTwice`.
+
+**A fault of this fix.** A model-run test found that `revert --yes` failed with `no leader` under a leader of 9055fe2, which cannot be asked about a migration. A cluster that cannot say is now taken to be before a cut.
+`TestRevertWritesUnderALeaderOfTheThirdRelease` failed without that.
