@@ -10,4 +10,4 @@
 
 **Left to try.** Such a reply may now take the oversize place. The script has no time-out any more, but still fails: 2 of 804 calls got `REFUSED_STREAM`, for a cause that is not known.
 
-**Test.** `TestAReplyDoesNotWaitForWhatItsOwnRequestHolds` failed without that change.
+**Test.** `TestAReplyDoesNotWaitForWhatItsOwnRequestHolds` failed without that change. `TestLargeWritesWithPreviousValuesAreAnsweredOrRefusedAsTooMany` shows what is left, and is expected to fail.
