@@ -12,3 +12,4 @@
 | [recorder-takes-its-certificate-for-no-credential](recorder-takes-its-certificate-for-no-credential.md) | The recorder reported answers without a credential on a sound cluster | fixed |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Three tests that failed now and then | fixed |
 | [archive-tests-lost-their-reach](archive-tests-lost-their-reach.md) | Two tests of the archive checked less after a fix | fixed |
+| [simulator-gives-up-a-shared-name](simulator-gives-up-a-shared-name.md) | The simulator gave up replicas by a name that two had | fixed |
