@@ -25,23 +25,39 @@ func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
 func syncWithoutOne(t *testing.T, takeAway func(harness, *cluster.Node)) error {
 	h := start(t, cluster.Options{Size: 1})
 	first, other := must(h.AddReadReplica()), must(h.AddReadReplica())
-	awaitListed := func(want int) {
-		h.expect("list", cluster.Poll(h.ctx, func() error {
-			if list, err := pb.NewClusterClient(other.Conn()).MemberList(h.ctx, new(pb.MemberListRequest)); len(list.GetMembers()) != want {
-				return fmt.Errorf("got %v: %w", list, err)
-			}
-			return nil
-		}), nil)
-	}
-	awaitListed(2)
+	h.awaitListed(other, 2)
 	client := h.client(first, other)
 	must(client.Get(h.ctx, "k"))
 	takeAway(h, first)
-	awaitListed(1)
+	h.awaitListed(other, 1)
 	must(client.Get(h.ctx, "k"))
 	time.Sleep(time.Second) // a connection that has just opened is answered
 	if err := client.Sync(h.ctx); len(client.Endpoints()) != 2 {
 		return errors.Join(err, fmt.Errorf("after a sync, the client has only %v", client.Endpoints()))
 	}
 	return nil
+}
+
+func TestMemberListIsAnsweredAfterTheOtherReadReplicaIsStopped(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	first, other := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(other, 2)
+	client := h.client(other)
+	must(client.MemberList(h.ctx))
+	h.expect("stop", first.Terminate(h.ctx), nil)
+	h.awaitListed(other, 1)
+	time.Sleep(time.Second) // a connection that has just opened is answered
+	_, err := client.MemberList(h.ctx)
+	knownbug.Fails(t, err)
+}
+
+// awaitListed waits until a node names that many members.
+func (h harness) awaitListed(n *cluster.Node, want int) {
+	h.t.Helper()
+	h.expect("list", cluster.Poll(h.ctx, func() error {
+		if list, err := pb.NewClusterClient(n.Conn()).MemberList(h.ctx, new(pb.MemberListRequest)); len(list.GetMembers()) != want {
+			return fmt.Errorf("got %v: %w", list, err)
+		}
+		return nil
+	}), nil)
 }

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Raft alone would take an election timeout to depose it, and its followers another to stand.
@@ -88,4 +89,24 @@ func TestLeaderStaysIfNoVoterGetsLargePackets(t *testing.T) {
 	same := s.sameTerm(leader)
 	s.SetLinks(s.Nodes(), s.Nodes(), cluster.Link{LargestPacket: 8000})
 	s.throughout(15*time.Second, same)
+}
+
+func TestPriorityReturnsNoLeadToAVoterThatGetsNoLargePackets(t *testing.T) {
+	priorities := []int{10, 0, 0}
+	s := layOut(t, cluster.Options{Size: 3, NodeFlags: func(i int) []string { return []string{fmt.Sprint("--leader-priority=", priorities[i])} }})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	preferred := s.awaitLeaderAmong(s.Node(0))
+	s.put(s.Node(1), "k", "small")
+	s.SetLinks(s.Others(preferred), []*node{preferred}, cluster.Link{LargestPacket: 1200})
+	s.awaitLog(preferred, "most voters' calls do not arrive")
+	time.Sleep(6 * time.Second) // a large write before the lead returns would leave the voter behind
+	value := make([]byte, 4000)
+	rand.Read(value)
+	_, err := pb.NewKVClient(s.Node(1).Conn()).Put(s.within(5*time.Second), &pb.PutRequest{Key: []byte("k"), Value: value})
+	if err != nil {
+		leader, _ := s.roles()
+		err = fmt.Errorf("%s is blocked and %s leads: %w", preferred.Name, leader.Name, err)
+	}
+	knownbug.FailsAtTimes(t, err)
 }
