@@ -1,0 +1,54 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/storage/vfs/fault"
+)
+
+// The TTL is longer than three syncs, but a keep-alive waits for two batches of two syncs each.
+func TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease(t *testing.T) {
+	const ttl, delay = 8, 2300 * time.Millisecond
+	s := layOut(t, cluster.Options{
+		Size: 3, Command: []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"},
+		Flags: []string{"--heartbeat-interval=500", "--election-timeout=5000"},
+	})
+	var disks []*fault.Disk
+	for _, n := range s.Nodes() {
+		disk, err := fault.NewDisk(t.TempDir(), n.DataDir)
+		s.must(err)
+		s.must(n.StartWith(nil, []string{disk.Env()}))
+		disks = append(disks, disk)
+	}
+	s.whole(s.Nodes()...)
+	_, followers := s.roles()
+	h := s.holderAt(followers[0], "")
+	h.hold(5, ttl)
+	for _, disk := range disks {
+		s.must(disk.Set(fault.Plan{Rules: []fault.Rule{
+			{Step: "log.sync", Action: fault.Slow, Delay: delay},
+			{Step: "log.mark.sync", Action: fault.Slow, Delay: delay},
+		}}))
+	}
+	for began := time.Now(); time.Since(began) < 2*ttl*time.Second && len(h.lost) == 0; {
+		asked := time.Now()
+		if _, err := h.Put(s.within(patience), "busy", ""); err == nil && time.Since(asked) < 2*time.Second { // it may time out
+			t.Fatal("the disks are quick, so the test shows nothing")
+		}
+	}
+	for _, disk := range disks {
+		s.must(disk.Set(fault.Plan{}))
+	}
+	var lost error
+	if len(h.lost) > 0 {
+		lost = fmt.Errorf("the holder lost lease %d", <-h.lost)
+	}
+	knownbug.FailsAtTimes(t, lost)
+}
