@@ -2,14 +2,16 @@ package api
 
 // The Lock and Election services. Each contender has a key under the name, and the
 // oldest key holds. Those are the keys of Go's concurrency package, so the two can be mixed.
-// Every step is an ordinary request with the caller's credential.
+// Every step but a withdrawal is an ordinary request with the caller's credential.
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -25,6 +27,7 @@ import (
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -204,24 +207,33 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 		lease = granted.ID
 	}
 	own := &v3electionpb.LeaderKey{Name: name, Key: fmt.Appendf(nil, "%s/%x", name, lease), Lease: lease}
-	if err := s.confirmCaller(ctx, own.Key); err != nil {
+	began, err := s.confirmCaller(ctx, own.Key)
+	if err != nil {
 		return contender{}, nil, err
 	}
 	rewrite.Key, rewrite.Lease = own.Key, lease
-	enter := ifCreatedAt(own.Key, 0, putOp(&pb.PutRequest{Key: own.Key, Value: rewrite.Value, Lease: lease}))
-	enter.Failure = []*pb.RequestOp{putOp(rewrite), rangeOp(&pb.RangeRequest{Key: own.Key, KeysOnly: true})}
+	c := contender{key: own, began: began, private: private}
+	if s.replica.Version() >= state.WithdrawalsSince && !s.replica.Migration().Active() {
+		c.id = state.NewCallID()
+	}
 	lasting, cancel := pastCaller(ctx)
-	entered, err := s.kv.Txn(lasting, enter)
+	entered, err := s.kv.Txn(lasting, state.Contend(c.id, rewrite))
 	if cancel(); err != nil {
+		if c.id != 0 && (status.Code(err) == codes.Unavailable || state.ReplyWasDropped(err)) {
+			s.withdrawals.start(rpc.StreamOf(ctx), c)
+		}
 		return contender{}, nil, err
 	}
-	if own.Rev = entered.Header.Revision; !entered.Succeeded {
+	c.putAt = entered.Header.Revision
+	if own.Rev = c.putAt; !entered.Succeeded {
 		own.Rev = entered.Responses[1].GetResponseRange().Kvs[0].CreateRevision
 	}
-	c := contender{key: own, putAt: entered.Header.Revision, private: private}
-	header, err := s.awaitTurn(ctx, &c, lost)
-	if err != nil {
-		s.withdrawals.start(rpc.StreamOf(ctx), c)
+	header, err := s.awaitTurn(ctx, c, lost)
+	if err = cmp.Or(err, status.FromContextError(ctx.Err()).Err()); err != nil {
+		select {
+		case <-s.withdrawals.start(rpc.StreamOf(ctx), c):
+		case <-time.After(contenderWriteTimeout):
+		}
 	}
 	return c, header, err
 }
@@ -229,8 +241,10 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 // A contender is one call's place in a queue. Calls with one lease share their key.
 type contender struct {
 	key   *v3electionpb.LeaderKey
-	putAt int64            // the revision at which this call wrote it
-	ahead *mvccpb.KeyValue // the key that it last waited for, if any
+	began int64 // the revision when this call began
+	putAt int64 // the one at which it wrote the key, if that is known
+	// id is zero where the state lists no calls: in a migration, and below [state.WithdrawalsSince].
+	id state.CallID
 	// private is set if the lease was granted for this call, so that no other knows it.
 	private bool
 }
@@ -266,7 +280,7 @@ func (s lockService) takenBack(ctx context.Context, c contender) bool {
 }
 
 // awaitTurn waits for each older key to go, the youngest first, so that a release wakes one waiter.
-func (s lockService) awaitTurn(ctx context.Context, c *contender, lost error) (*pb.ResponseHeader, error) {
+func (s lockService) awaitTurn(ctx context.Context, c contender, lost error) (*pb.ResponseHeader, error) {
 	look := c.look()
 	for {
 		seen, err := patiently[*pb.TxnResponse](ctx, s.server, look)
@@ -280,27 +294,26 @@ func (s lockService) awaitTurn(ctx context.Context, c *contender, lost error) (*
 		if len(ahead) == 0 {
 			return seen.Header, nil
 		}
-		c.ahead = ahead[0]
-		watched := &pb.WatchCreateRequest{Key: c.ahead.Key, StartRevision: seen.Header.Revision + 1}
+		watched := &pb.WatchCreateRequest{Key: ahead[0].Key, StartRevision: seen.Header.Revision + 1}
 		if err := s.follow(ctx, watched, func(event *mvccpb.Event) bool { return event.Type != mvccpb.Event_DELETE }); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// confirmCaller returns nil if the caller is still there after a read round. A put cannot be called back,
+// confirmCaller returns the revision, if the caller is still there after a read round. A put cannot be called back,
 // and one that waited out a cut or a pause would take the lock long after its caller had gone elsewhere.
-func (s lockService) confirmCaller(ctx context.Context, key []byte) error {
+func (s lockService) confirmCaller(ctx context.Context, key []byte) (int64, error) {
 	limited, cancel := context.WithTimeout(ctx, contenderWriteTimeout)
 	defer cancel()
-	_, err := patiently[*pb.RangeResponse](limited, s.server, &pb.RangeRequest{Key: key, CountOnly: true})
+	seen, err := patiently[*pb.RangeResponse](limited, s.server, &pb.RangeRequest{Key: key, CountOnly: true})
 	switch {
 	case ctx.Err() != nil:
-		return status.FromContextError(ctx.Err()).Err()
+		return 0, status.FromContextError(ctx.Err()).Err()
 	case err != nil && limited.Err() != nil:
-		return rpctypes.ErrGRPCTimeout
+		return 0, rpctypes.ErrGRPCTimeout
 	}
-	return err
+	return seen.GetHeader().GetRevision(), err
 }
 
 // pastCaller returns a context in which a write finishes even if the caller has left.

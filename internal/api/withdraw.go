@@ -3,12 +3,10 @@ package api
 import (
 	"context"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/rpc"
-	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -29,26 +27,23 @@ func newWithdrawals(s *server) *withdrawals {
 	return &withdrawals{server: s, life: life, end: end}
 }
 
-// start waits for the outcome, but no longer than for one write.
-func (w *withdrawals) start(call *rpc.Stream, c contender) {
+// start returns a channel that is closed once the withdrawal has ended.
+func (w *withdrawals) start(call *rpc.Stream, c contender) <-chan struct{} {
 	credential, account := w.server.credentialOf(call), call.AccountIn(w.server.replica.Watches().Pool())
 	charge, done := int64(waiterBytes+requestCopies*len(c.key.Key)), make(chan struct{})
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.closed {
-		w.mu.Unlock()
-		return
+		close(done)
+		return done
 	}
 	account.Add(charge)
 	w.pending.Go(func() {
 		defer close(done)
 		defer account.Add(-charge)
-		w.repeat(credential, &c)
+		w.repeat(credential, c)
 	})
-	w.mu.Unlock()
-	select {
-	case <-done:
-	case <-time.After(contenderWriteTimeout):
-	}
+	return done
 }
 
 // close gives those that are left until ctx ends.
@@ -60,7 +55,7 @@ func (w *withdrawals) close(ctx context.Context) {
 	w.pending.Wait()
 }
 
-func (w *withdrawals) repeat(credential state.Credential, c *contender) {
+func (w *withdrawals) repeat(credential state.Credential, c contender) {
 	for pause := readyPoll; ; pause = min(2*pause, withdrawalPause) {
 		err := w.try(credential, c)
 		if state.Denies(err) { // the caller has lost its rights since it wrote the key
@@ -72,34 +67,28 @@ func (w *withdrawals) repeat(credential state.Credential, c *contender) {
 	}
 }
 
-// try deletes the key, unless another call with that lease may have been told that it holds. A later call of
-// this service has written the key again. An earlier one has not, nor has Go's Mutex, but neither holds while an older key is left.
-// It goes past the guard, whose refusal would keep everyone else waiting.
-func (w *withdrawals) try(credential state.Credential, c *contender) error {
+// try goes past the guard, whose refusal would keep everyone else waiting.
+func (w *withdrawals) try(credential state.Credential, c contender) error {
 	ctx, cancel := context.WithTimeout(w.life, contenderWriteTimeout)
 	defer cancel()
-	unchanged := &pb.Compare{Key: c.key.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.putAt}}
-	look := c.look()
-	look.Compare = append(look.Compare, unchanged)
-	for {
-		if c.private || c.ahead != nil {
-			leave := ifCreatedAt(c.key.Key, c.key.Rev, deleteOp(c.key.Key))
-			if leave.Compare = append(leave.Compare, unchanged); !c.private {
-				leave.Compare = append(leave.Compare, createdAt(c.ahead.Key, c.ahead.CreateRevision))
-			}
-			left, err := w.server.replica.Requests().Commit(ctx, credential, leave)
-			if err != nil || c.private || left.(*pb.TxnResponse).Succeeded {
-				return err
-			}
-		}
-		reply, err := w.server.reads.Read(ctx, credential, look, read.Linearizable)
-		if err != nil {
-			return err
-		}
-		seen := reply.(*pb.TxnResponse)
-		if !seen.Succeeded || len(seen.Responses[0].GetResponseRange().Kvs) == 0 {
-			return nil
-		}
-		c.ahead = seen.Responses[0].GetResponseRange().Kvs[0]
+	if c.id != 0 {
+		return w.server.replica.Writes().Commit(ctx, state.Withdrawal{Key: c.key.Key, Call: c.id, Began: c.began, PutAt: c.putAt}.Command()).Err
 	}
+	_, err := w.server.replica.Requests().Commit(ctx, credential, unlistedWithdrawal(c))
+	return err
+}
+
+// unlistedWithdrawal is for etcd and for earlier cluster versions. A later call of these services has written
+// the key again. An earlier one has not, nor has a client library, but neither holds while an older key is left.
+func unlistedWithdrawal(c contender) *pb.TxnRequest {
+	deletion := deleteOp(c.key.Key)
+	if !c.private {
+		all := contenders(c.key.Name, pb.RangeRequest_NONE)
+		noneOlder := createdAt(all.Key, c.key.Rev-1)
+		noneOlder.RangeEnd, noneOlder.Result = all.RangeEnd, pb.Compare_GREATER
+		ifBehind := &pb.TxnRequest{Compare: []*pb.Compare{noneOlder}, Failure: []*pb.RequestOp{deletion}}
+		deletion = &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: ifBehind}}
+	}
+	unchanged := &pb.Compare{Key: c.key.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.putAt}}
+	return &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{deletion}}
 }

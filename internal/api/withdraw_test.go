@@ -24,8 +24,8 @@ type departure struct {
 	waiter *concurrency.Session
 }
 
-func startDeparture(t *testing.T) departure {
-	h := start(t, cluster.Options{Size: 3, Proxy: true})
+func startDeparture(t *testing.T, flags ...string) departure {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: flags})
 	client := h.client(must(h.Leader(h.ctx)))
 	d := departure{h, h.follower(), client, concurrency.NewMutex(must(concurrency.NewSession(client)), "l"), must(concurrency.NewSession(client))}
 	h.expect("lock", d.holder.Lock(h.ctx), nil)
@@ -138,8 +138,14 @@ func TestLockKeepsTheValueOfAWonCampaign(t *testing.T) {
 }
 
 func TestWaitersThatAskAgainAndGiveUpTogetherLeaveNoKey(t *testing.T) {
+	t.Run("newest version", func(t *testing.T) { start(t, cluster.Options{Size: 1}).giveUpTogether() })
+	t.Run("version 4", func(t *testing.T) { start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}}).giveUpTogether() })
+}
+
+const holdFourth = "--hold-cluster-version=4"
+
+func (h harness) giveUpTogether() {
 	const waiters = 50
-	h := start(t, cluster.Options{Size: 1})
 	client := h.client(h.Node(0))
 	locks := v3lockpb.NewLockClient(client.ActiveConnection())
 	must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")}))
@@ -153,4 +159,32 @@ func TestWaitersThatAskAgainAndGiveUpTogetherLeaveNoKey(t *testing.T) {
 	h.expect("wait", h.Node(0).WaitMetric(h.ctx, "swapline_watchers", 2*waiters), nil)
 	leave()
 	h.expectOnlyTheHolder(client)
+}
+
+// A stop has only seconds for all of them, so none may fail because its neighbour has left too.
+func TestWaitersThatLeaveTogetherTakeOneWriteEach(t *testing.T) {
+	const waiters, otherEntries = 500, 50
+	for name, flags := range map[string][]string{"newest version": nil, "version 4": {holdFourth}} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t, cluster.Options{Size: 1, Flags: flags})
+			n, client := h.Node(0), h.client(h.Node(0))
+			locks := v3lockpb.NewLockClient(client.ActiveConnection())
+			must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}))
+			waiting, leave := context.WithCancel(h.ctx)
+			for range waiters {
+				go func() {
+					if lease, err := client.Grant(waiting, 600); err == nil {
+						_, _ = locks.Lock(waiting, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(lease.ID)})
+					}
+				}()
+			}
+			h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", waiters), nil)
+			before := must(client.Status(h.ctx, n.ClientURL)).RaftIndex
+			leave()
+			h.expectOnlyTheHolder(client)
+			if entries := must(client.Status(h.ctx, n.ClientURL)).RaftIndex - before; entries > waiters+otherEntries {
+				t.Errorf("%d waiters took %d entries of the log to leave", waiters, entries)
+			}
+		})
+	}
 }

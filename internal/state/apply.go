@@ -70,6 +70,8 @@ type update struct {
 	emptied     emptiedRanges
 	// expiring is a lease that has ended, and whose keys are being deleted.
 	expiring int64
+	// call is set for the transaction of [Contend].
+	call CallID
 
 	wantReply  bool
 	replyReads bool    // the reply has something to be read from the file
@@ -192,6 +194,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.changeQuota(e.body)
 	case kindHoldLeases:
 		err = u.changeHold(e.body)
+	case kindWithdraw:
+		err = u.withdraw(e)
 	case kindListQuotas:
 		err = schema.ErrUnknownRequest
 	case kindRegions:
@@ -223,6 +227,9 @@ func (u *update) request(e envelope, result *Result) error {
 	}
 	if e.kind != kindCompact { // a timer's, which nobody waits for
 		u.effects.Writers.note(u.caller.Name())
+	}
+	if err := u.admitContender(req); err != nil {
+		return err
 	}
 	if err = u.perform(req, e, result); err == nil {
 		u.noteDeletion(req)

@@ -27,7 +27,8 @@ func isCommon(b backend.Bucket, key []byte) bool {
 	if b != schema.MetaBucket {
 		return slices.Contains(commonBuckets[:], b)
 	}
-	return !schema.ClosedDigests.Holds(key) && !slices.ContainsFunc(uncommonKeys, func(other []byte) bool { return bytes.Equal(key, other) })
+	return !schema.ClosedDigests.Holds(key) && !schema.ContenderCalls.Holds(key) &&
+		!slices.ContainsFunc(uncommonKeys, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
 // CommonChanges returns the common entries that a batch has written.

@@ -63,6 +63,7 @@ const (
 	kindRegions     kind = 103
 
 	// Any higher kind needs cluster version 5.
+	kindWithdraw kind = 104
 )
 
 // since returns the cluster version that brought the kind.
@@ -130,6 +131,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindManyOpsTxn:     {},
 	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
 	kindHoldLeases:     {},
+	kindWithdraw:       {},
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

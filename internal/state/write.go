@@ -22,6 +22,7 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 	case *pb.DeleteRangeRequest:
 		err = u.deleteRange(req)
 	case *pb.TxnRequest:
+		u.call = callOf(req)
 		if o.branch, err = u.choose(req); err == nil && bounded {
 			err = u.checkCopies(o.branch)
 		}
@@ -56,6 +57,9 @@ func (u *update) change(old, next *version) error {
 	store(u.batch, old, next, u.floor)
 	if !u.effects.EventsOmitted && u.job == nil {
 		u.effects.Events = append(u.effects.Events, newEvent(next, old.at))
+	}
+	if err := u.noteCalls(old, next); err != nil {
+		return err
 	}
 	return u.moveKey(old, next)
 }

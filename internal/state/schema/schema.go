@@ -51,6 +51,9 @@ var (
 // When they are pruned depends on a replica's batches, so they are not hashed.
 var ClosedDigests = Span{From: []byte("~digests/"), To: []byte("~digests0")}
 
+// ContenderCalls are the keys of MetaBucket that list the Lock and Campaign calls on a key.
+var ContenderCalls = Span{From: []byte("~calls/"), To: []byte("~calls0")}
+
 // MaxKeyBytes limits keys and the names of users and roles.
 // It leaves room under backend.MaxKeySize, as some buckets put a prefix before them.
 const MaxKeyBytes = 32_000

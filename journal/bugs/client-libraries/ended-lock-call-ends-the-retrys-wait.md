@@ -12,6 +12,6 @@
 
 **Failed try.** The first fix queued again whenever the lease lived. A call on a dead connection could then bring back a key that its retry had unlocked, and hold the lock for nobody (`TestALockWaiterThatIsUnlockedDoesNotQueueAgain`).
 
-**Cost.** The waiter loses its place, and still fails if that history has been compacted. A campaign in that position still fails with `not leader`, as the manual says.
+**Cost.** The waiter loses its place, and still fails if that history has been compacted. From cluster version 5 [the retry keeps its key](retried-campaign-loses-its-key.md), in a campaign too.
 
 **Tests.** `TestALockWaiterWhoseKeyIsTakenBackQueuesAgain`.

@@ -10,6 +10,6 @@
 
 **Fix.** A key is deleted only while an older one is there, unless its lease was granted for that call alone.
 
-**Cost.** A caller whose turn comes before its withdrawal keeps the lock until it unlocks or its lease ends. Nothing in the state tells that from a key that a `Mutex` has taken.
+**Cost.** A caller whose turn comes before its withdrawal keeps the lock until it unlocks or its lease ends. Nothing in the state tells that from a key that a `Mutex` has taken, until [cluster version 5](withdrawal-gives-go-election-two-leaders.md).
 
 **Tests.** `TestALockCallThatEndsLeavesTheKeyOfALaterMutex`.

@@ -1,17 +1,19 @@
 # A Lock call that had ended took the lock afterwards
 
-**Status:** open in part.
+**Status:** fixed from cluster version 5. Open in part below it, and before a migration's cut.
 
 **Found by** two model-run tests of the clients.
 
 **How it showed.** A call timed out at a replica that was cut off. Its client locked and unlocked elsewhere. The replica came back and wrote the key, which then held for nobody. A call that timed out under a slow leader kept a free lock likewise.
 
-**Cause.** The put was sent, and sent again, for 5 s after its caller had left. A key that is the oldest is never withdrawn, since Go's `Mutex` may have taken it over.
+**Cause.** The put was sent, and sent again, for 5 s after its caller had left. A key that is the oldest was never withdrawn, since Go's `Mutex` may have taken it over.
 
 **Fix.** Lock and Campaign first make a read round, and put only if the caller is still there.
 
-**What is left.** A fault that begins between that round and the put's commit still has this effect. No comparison can stop such a put, as a key that was locked and unlocked is like one that never was.
+That left a fault that begins between the round and the put's commit. No comparison can stop such a put, as a key that was locked and unlocked is like one that never was.
+So each call now has an ID in [the state's list](withdrawal-gives-go-election-two-leaders.md), by which it is withdrawn even if its key is the oldest or its put had no answer. The state refuses a put that comes after its withdrawal, for the last 1,024 such calls.
 
 **Cost.** One more read round for each call.
 
-**Test.** `TestACallThatEndedAtACutOffReplicaTakesNoLockAfterwards`. `TestACallThatEndsWhileItsKeyIsOnItsWayHoldsNothing` is expected to fail.
+**Tests.** `TestACallThatEndedAtACutOffReplicaTakesNoLockAfterwards`, `TestACallThatEndsWhileItsKeyIsOnItsWayHoldsNothing`, `TestACallWhoseWriteIsNotAnsweredHoldsNothing`, `TestACallThatWasWithdrawnBeforeItCameWritesNoKey`.
+`TestBelowVersion5AWaiterThatLeftBeforeItsTurnHoldsNothing` is expected to fail.

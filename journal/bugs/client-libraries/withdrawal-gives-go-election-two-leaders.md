@@ -1,6 +1,6 @@
 # A Campaign call that had ended deletes the key of a waiting Go Election
 
-**Status:** open.
+**Status:** fixed from cluster version 5. Open below it, and before a migration's cut.
 
 **Found by** a model-run test of the clients.
 
@@ -8,10 +8,14 @@
 
 **Cause.** That Election takes the key over without writing it, and never looks at it again. So the first call's withdrawal finds the key unchanged, and deletes it.
 
-**Ways that were weighed.** None has been built.
+**Fix.** The state lists the service calls on each key that such a call created (`state/contender.go`). A library's transaction on that key drops the list, without a new revision.
+A withdrawal is now a command that names its call, and it deletes no key that lacks a list. Neither etcd nor an earlier release keeps such lists, so with those the old rule stays.
+
+**Ways that were rejected.**
 
 - Never withdrawing a campaign breaks the promise that a waiter which hangs up loses its key.
-- Adding a put to the Election's transaction would show the takeover, but gives a write to any transaction of that shape.
-- A new command could record the takeover with no revision, and a second withdraw only a key without such a record. That looks sound, and would let an oldest key be withdrawn too. It needs new replicated state.
+- Adding a put to the Election's transaction would show the takeover at any version. But a program that registers itself as `NAME/LEASE` sends the same transaction, and its watchers would hear of writes that nobody made.
 
-**Test.** `TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection` is expected to fail.
+**Cost.** A new command, and about 30 bytes in the file for each such key. A key that a library has created or taken over is no longer deleted when a service call with its lease ends.
+
+**Tests.** `TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection`, `TestAWithdrawalDeletesOnlyAKeyThatNobodyReliesOn`. `TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection` is expected to fail.

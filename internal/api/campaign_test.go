@@ -1,0 +1,122 @@
+package api_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/swapline/swapline/internal/api/v3electionpb"
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// Promises: lock-1, lock-2.
+func TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
+	if err := start(t, cluster.Options{Size: 1}).endACampaignThatGoHasTakenOver(2 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// endACampaignThatGoHasTakenOver waits for a wrong deletion until its patience ends.
+func (h harness) endACampaignThatGoHasTakenOver(patience time.Duration) error {
+	n, client := h.Node(0), h.client(h.Node(0))
+	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
+	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
+	waiting, leave := context.WithCancel(h.ctx)
+	go func() {
+		request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(session.Lease()), Value: []byte("b")}
+		_, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(waiting, request)
+	}()
+	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	later, won := concurrency.NewElection(session, "e"), make(chan error, 1)
+	go func() { won <- later.Campaign(h.ctx, "b") }()
+	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
+	leave()
+	withdrawn, cancel := context.WithTimeout(h.ctx, patience)
+	defer cancel()
+	<-client.Watch(withdrawn, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
+	h.expect("resign", first.Resign(h.ctx), nil)
+	if h.expect("win", <-won, nil); must(client.Get(h.ctx, later.Key())).Count == 0 {
+		return errors.New("it leads without a key, so the next campaign wins too")
+	}
+	return nil
+}
+
+// largeCampaign has a put that a slow link holds up, though it lets the read before it through.
+func (h harness) largeCampaign(client *clientv3.Client) *v3electionpb.CampaignRequest {
+	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(client.Grant(h.ctx, 600)).ID), Value: make([]byte, 512<<10)}
+	_, _ = rand.Read(request.Value) // so that it cannot be compressed
+	return request
+}
+
+// abandonCampaign leaves a call whose put is on its way until the links are healed.
+func (h harness) abandonCampaign(leader *cluster.Node, request *v3electionpb.CampaignRequest) {
+	slow := h.follower()
+	h.SetLink(slow, leader, cluster.Link{BytesPerSecond: 128 << 10})
+	brief, cancel := context.WithTimeout(h.ctx, time.Second)
+	defer cancel()
+	if _, err := v3electionpb.NewElectionClient(slow.Conn()).Campaign(brief, request); err == nil {
+		h.t.Fatal("the campaign won before its key could arrive")
+	}
+}
+
+func TestACallThatEndsWhileItsKeyIsOnItsWayHoldsNothing(t *testing.T) {
+	h := start(t, cluster.Options{Size: 2, Proxy: true, Flags: patientVoters})
+	leader := must(h.Leader(h.ctx))
+	client := h.client(leader)
+	h.abandonCampaign(leader, h.largeCampaign(client))
+	h.Heal()
+	time.Sleep(2 * time.Second) // for the put
+	h.expectNoLeader(client)
+}
+
+func (h harness) expectNoLeader(client *clientv3.Client) {
+	soon, cancel := context.WithTimeout(h.ctx, 30*time.Second)
+	defer cancel()
+	h.expect("the next campaign", concurrency.NewElection(must(concurrency.NewSession(client)), "e").Campaign(soon, "c"), nil)
+}
+
+func TestACallWhoseWriteIsNotAnsweredHoldsNothing(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: patientVoters})
+	leader, slow := must(h.Leader(h.ctx)), h.follower()
+	client := h.client(leader)
+	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}
+	first := concurrency.NewElection(must(concurrency.NewSession(client)), "e")
+	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
+	written := client.Watch(h.ctx, "e/", clientv3.WithPrefix(), clientv3.WithRev(first.Rev()+1))
+	must(h.client(slow).Put(h.ctx, "k", "v"))
+	h.SetLink(leader, slow, cluster.Link{Delay: 500 * time.Millisecond})
+	brief, leave := context.WithCancel(h.ctx)
+	go func() { _, _ = v3electionpb.NewElectionClient(slow.Conn()).Campaign(brief, request) }()
+	<-written
+	h.Partition(cluster.Reset, slow)
+	leave()
+	h.expect("resign", first.Resign(h.ctx), nil)
+	time.Sleep(6 * time.Second) // longer than one write is tried
+	h.Heal()
+	h.expectNoLeader(client)
+}
+
+// patientVoters keep their leader while a link is slow.
+var patientVoters = []string{"--election-timeout=5000"}
+
+// Promises: lock-2.
+func TestARetriedCampaignKeepsItsKeyWhenTheFirstCallsPutComesLate(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: patientVoters})
+	leader := must(h.Leader(h.ctx))
+	client := h.client(leader)
+	first, request := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), h.largeCampaign(client)
+	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
+	h.abandonCampaign(leader, request)
+	won := make(chan error, 1)
+	go func() { won <- second(v3electionpb.NewElectionClient(leader.Conn()).Campaign(h.ctx, request)) }()
+	h.expect("wait", leader.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	h.Heal()
+	time.Sleep(2 * time.Second) // for the put, and a wrong deletion
+	h.expect("resign", first.Resign(h.ctx), nil)
+	h.expect("the retry", <-won, nil)
+}

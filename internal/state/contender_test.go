@@ -1,0 +1,140 @@
+package state
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A contest is a node at which the lease 0x1f contends for the name l.
+type contest struct{ *node }
+
+const contenderKey, contenderLease = "l/1f", 0x1f
+
+func newContest(t *testing.T, version compat.Version) contest {
+	n := newNode(t)
+	n.applyCommand(RaiseVersion(version), false)
+	n.do(&pb.LeaseGrantRequest{ID: contenderLease, TTL: 60}, put("l/holder", ""))
+	return contest{n}
+}
+
+func (c contest) call() Withdrawal {
+	w := Withdrawal{Key: []byte(contenderKey), Call: NewCallID(), Began: c.mark().Revision}
+	w.PutAt = c.do(Contend(w.Call, putLeased(contenderKey, contenderLease))).Revision
+	return w
+}
+
+func (c contest) callAsLibrary() {
+	t := Contend(0, putLeased(contenderKey, contenderLease))
+	t.Failure = []*pb.RequestOp{op(keys(contenderKey, ""))}
+	c.do(t)
+}
+
+func (c contest) withdraw(w Withdrawal, keysLeft int64) {
+	c.check(c.applyCommand(w.Command(), true).Err)
+	same(c.t, "keys left", c.get(keys(contenderKey, "")).Count, keysLeft)
+}
+
+func (c contest) lists() int {
+	return read(c.node, func(r backend.Reader) (lists int, _ error) {
+		err := r.Scan(schema.MetaBucket, schema.ContenderCalls.From, schema.ContenderCalls.To, func(_, _ []byte) bool { lists++; return true })
+		return lists, err
+	})
+}
+
+// Promises: lock-1, lock-2.
+func TestAWithdrawalDeletesOnlyAKeyThatNobodyReliesOn(t *testing.T) {
+	for name, run := range map[string]func(c contest){
+		"behind the holder": func(c contest) { c.withdraw(c.call(), 0) },
+		"its turn has come": func(c contest) {
+			w := c.call()
+			c.do(del("l/holder", ""))
+			c.withdraw(w, 0)
+		},
+		"a library takes over": func(c contest) {
+			w := c.call()
+			c.callAsLibrary()
+			same(c.t, "revision", c.mark().Revision, w.PutAt)
+			c.withdraw(w, 1)
+			c.withdraw(c.call(), 1)
+		},
+		"a library came first": func(c contest) {
+			c.callAsLibrary()
+			c.withdraw(c.call(), 1)
+		},
+		"the key is written": func(c contest) {
+			w := c.call()
+			c.do(putLeased(contenderKey, contenderLease))
+			c.withdraw(w, 1)
+		},
+		"a retry waits": func(c contest) {
+			first, retry := c.call(), c.call()
+			c.withdraw(first, 1)
+			c.withdraw(first, 1)
+			c.withdraw(retry, 0)
+			c.call()
+			c.withdraw(retry, 1)
+		},
+		"a retry has overtaken it": func(c contest) {
+			retry, late := c.call(), c.call()
+			late.Began = retry.Began
+			c.withdraw(late, 1)
+			c.withdraw(retry, 0)
+		},
+		"its put is a job": func(c contest) {
+			w := Withdrawal{Key: []byte(contenderKey), Call: NewCallID()}
+			begun := c.applyCommand(c.command(Server, Contend(w.Call, putLeased(contenderKey, contenderLease))).AsJob(), false)
+			wantError(c.t, c.applyCommand(w.Command(), true).Err, ErrBehindJob)
+			c.applyCommand(step{begun.Index, StepWork, endOfJob}.encode(), false)
+			same(c.t, "lists", c.lists(), 1)
+			c.withdraw(w, 0)
+		},
+		"earlier calls never end": func(c contest) {
+			for range 2 * mostCalls {
+				c.call()
+			}
+			c.withdraw(c.call(), 0)
+		},
+		"an earlier call may hold": func(c contest) {
+			c.do(del("l/holder", ""))
+			c.call()
+			var later []Withdrawal
+			for range 2 * mostCalls {
+				later = append(later, c.call())
+			}
+			for _, w := range later {
+				c.withdraw(w, 1)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newContest(t, compat.Fifth)
+			run(c)
+			c.do(&pb.LeaseRevokeRequest{ID: contenderLease})
+			same(t, "lists left", c.lists(), 0)
+		})
+	}
+}
+
+func TestACallThatWasWithdrawnBeforeItCameWritesNoKey(t *testing.T) {
+	c := newContest(t, compat.Fifth)
+	for id := range CallID(mostBarred + 1) {
+		c.withdraw(Withdrawal{Key: []byte(contenderKey), Call: id + 1}, 0)
+	}
+	wantError(t, c.try(Server, Contend(2, putLeased(contenderKey, contenderLease))).Err, errBarred)
+	same(t, "barred calls", len(read(c.node, func(r backend.Reader) ([]call, error) { return loadCalls(r, barredKey) })), mostBarred)
+	c.withdraw(c.call(), 0)
+}
+
+// An entry in a log of the fourth release must apply as it did.
+func TestNoCallIsListedBelowVersion5(t *testing.T) {
+	for version, want := range map[compat.Version]int{compat.Fourth: 0, compat.Fifth: 1} {
+		c := newContest(t, version)
+		c.call()
+		same(t, "lists", c.lists(), want)
+	}
+}
