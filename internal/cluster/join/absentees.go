@@ -63,17 +63,30 @@ func (s situation) silent() (readers []state.ReadReplica) {
 	if !s.recovering() {
 		return nil
 	}
-	if !s.disk.Promoting() {
-		readers = s.listed().ReadReplicas
+	founders := s.foundersURLs()
+	if converted := slices.Concat(s.converted(), s.convertedElsewhere); !s.disk.Promoting() {
+		// A founder at a read replica's address speaks for that one's disk only if the disk has become a founder's.
+		readers = slices.DeleteFunc(s.listed().ReadReplicas, func(r state.ReadReplica) bool { return isAmong(r.URL, founders) && isAmong(r.URL, converted) })
 	}
 	for _, url := range s.disk.Seed.WaitFor {
-		readers = append(readers, state.ReadReplica{URL: url})
+		if !isAmong(url, founders) { // a founder is heard as such
+			readers = append(readers, state.ReadReplica{URL: url})
+		}
 	}
-	founders := s.foundersURLs()
 	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool {
 		_, heard := s.claims[r.URL]
-		return heard || peer.Overlap([]string{r.URL}, founders) // a founder is heard as such
+		return heard
 	})
+}
+
+func isAmong(url string, urls []string) bool { return peer.Overlap([]string{url}, urls) }
+
+// converted returns the peer URLs at which this disk knows that no read replica's disk is left.
+func (s situation) converted() []string {
+	if s.disk.Converted.Own {
+		return slices.Concat(s.disk.Converted.Fellows, s.PeerURLs)
+	}
+	return s.disk.Converted.Fellows
 }
 
 // awaitedUnlessNamed returns the silent read replicas that nothing but their names may give up. Those of --wait-for have no name.

@@ -48,3 +48,27 @@ func TestWhomAnAcceptedDiskWaitsFor(t *testing.T) {
 		}
 	}
 }
+
+// Promises: restore-3.
+func TestFounderAtAReadReplicasAddressSpeaksOnlyForItsOwnDisk(t *testing.T) {
+	readerAt := func(name string) trait {
+		return both(accepted(9), func(s *situation) { s.file.readReplicas = []state.ReadReplica{{Name: "r", URL: urlOf(name)}} })
+	}
+	wasReader := func(s *situation) { s.disk.Converted.Own = true }
+	for name, row := range map[string]struct {
+		a, b trait
+		want step
+	}{
+		"it is blank":                       {readerAt("b"), acceptedEmpty, stepWait},
+		"it has a voter's disk":             {readerAt("b"), accepted(9), stepWait},
+		"it decides, with a voter's disk":   {readerAt("a"), acceptedEmpty, stepWait},
+		"another was a read replica":        {both(readerAt("b"), wasReader), acceptedEmpty, stepWait},
+		"it decides, with that disk":        {both(readerAt("a"), wasReader), acceptedEmpty, stepFound},
+		"it has said that it has that disk": {both(readerAt("b"), func(s *situation) { s.convertedElsewhere = []string{urlOf("b")} }), accepted(9), stepFound},
+		"the read replica is given up":      {both(readerAt("b"), told(datadir.Absentees{GiveUp: []string{"r"}})), acceptedEmpty, stepFound},
+	} {
+		if got := decide(among(row.a, row.b, acceptedEmpty)); got.step != row.want {
+			t.Errorf("%s: got %s (%v), want %s", name, got.step, got.why, row.want)
+		}
+	}
+}

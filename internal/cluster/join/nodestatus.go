@@ -73,6 +73,8 @@ type NodeStatus struct {
 	// Unheard counts the read replicas that an accepted disk waits for, and FirstUnheard names one.
 	Unheard      int    `json:",omitempty"`
 	FirstUnheard string `json:",omitempty"`
+	// Converted has the peer URLs of the read replicas whose disks it knows to have become founders'.
+	Converted []string `json:",omitempty"`
 	// SharedNames has the names that it was told to give up and that several replicas have, with their peer URLs.
 	SharedNames map[string][]string `json:",omitempty"`
 	// TakesClaims is set by a disk with data that an operator has accepted. Any replica of its store may then make a claim unasked.
@@ -113,6 +115,7 @@ func (s situation) nodeStatus() NodeStatus {
 		return own
 	}
 	seed := s.disk.Seed
+	own.Converted = s.converted()
 	own.Contents, own.Raise, own.Accepted, own.Origin, own.Revision = seed.Contents, seed.Raise, seed.Accepted, s.file.cluster, s.file.revision
 	if !own.Accepted {
 		return own
@@ -127,6 +130,9 @@ func (s situation) nodeStatus() NodeStatus {
 	}
 	if unheard := s.unheard(); len(unheard) > 0 {
 		own.Unheard, own.FirstUnheard = len(unheard), title(unheard[0].Name, unheard[0].URL)
+		if isAmong(unheard[0].URL, s.foundersURLs()) {
+			own.FirstUnheard += ", whose disk the founder at that address has not shown"
+		}
 	}
 	return own
 }

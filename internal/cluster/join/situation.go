@@ -55,6 +55,8 @@ type calls struct {
 	claims map[string]Claim
 	// later is the listing of the most advanced of those, if it is ahead of this disk.
 	later listing
+	// convertedElsewhere has the Converted of all who answered the last survey.
+	convertedElsewhere []string
 }
 
 // storeID returns the store that a disk with no cluster is meant for, or zero if nothing says.

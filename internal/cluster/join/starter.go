@@ -35,6 +35,8 @@ type starter struct {
 	claims   claims
 	survivor atomic.Pointer[string] // see calls
 	stranded atomic.Bool
+	// convertedElsewhere is that of the situation.
+	convertedElsewhere atomic.Pointer[[]string]
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
 	// formerVolume is that of the situation.
@@ -85,6 +87,9 @@ func (s *starter) situation() situation {
 	}
 	if survivor := s.survivor.Load(); survivor != nil {
 		now.survivor = *survivor
+	}
+	if urls := s.convertedElsewhere.Load(); urls != nil {
+		now.convertedElsewhere = *urls
 	}
 	if note := s.formerVolume.Load(); note != nil {
 		now.formerVolume = *note
@@ -161,6 +166,11 @@ func (s *starter) observe(ctx context.Context) (situation, error) {
 	s.claims.collect(ctx, s.surveyor, before.silent())
 	s.claims.learn(ctx, s.surveyor, s.situation())
 	answers := s.survey(ctx, before.toAsk())
+	var converted []string
+	for _, a := range answers {
+		converted = append(converted, a.Converted...)
+	}
+	s.convertedElsewhere.Store(&converted)
 	after := s.situation()
 	after.answers = answers
 	return after, nil

@@ -69,6 +69,24 @@ func TestDisksOfAFailedPromotionDoNotWaitForThemselves(t *testing.T) {
 	})
 }
 
+// No founder has met both others, so each learns only after the acceptance what their disks are.
+func TestDisksOfAPromotionThatNeverMetDoNotWaitForThemselves(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		d := drill{twoRegions: o.startRegions()}
+		last, west := d.stagger(), d.standby.machines
+		for _, m := range west {
+			m.openTime.Store(int64(10 * time.Second))
+		}
+		d.forceAll()
+		d.connect(west, west, cluster.Link{Cut: cluster.Reset})
+		time.Sleep(30 * time.Second)
+		d.crash(west...)
+		d.connect(west, west, cluster.Link{})
+		d.acceptStandby()
+		d.read(last[0], west...)
+	})
+}
+
 func (d *drill) losePrimaryUnderWrites() {
 	ctx, stop := context.WithCancel(d.ctx)
 	defer stop()
@@ -206,15 +224,20 @@ func (d *drill) settles() bool {
 
 // acceptWhatIsLeft goes on as after a lost majority, with an empty disk in the victim's place.
 func (d *drill) acceptWhatIsLeft() {
-	var old []string
-	for _, m := range d.primary.machines {
-		old = append(old, m.name)
-	}
 	for _, m := range d.machines {
 		m.Kill()
 	}
 	d.wipe(d.victim)
 	d.said, d.accepted, d.givenUp = 0, true, []string{d.victim.name}
+	d.acceptStandby()
+}
+
+// acceptStandby gives up only the old primary.
+func (d *drill) acceptStandby() {
+	var old []string
+	for _, m := range d.primary.machines {
+		old = append(old, m.name)
+	}
 	for _, m := range d.standby.machines {
 		d.must(m.command("accept", func(p *process) error {
 			disk, err := seed.Accept(d.ctx, p.dataDir, seed.AcceptOptions{Absentees: datadir.Absentees{GiveUp: old}}, p.logger)

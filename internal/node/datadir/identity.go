@@ -53,6 +53,8 @@ type Identity struct {
 	Regions state.Regions `json:",omitzero"`
 	// Pledge has the peer URLs of that cluster's founders by name, until the disk is a seed.
 	Pledge map[string][]string `json:",omitempty"`
+	// Converted is kept from an acceptance until the founding.
+	Converted Conversions `json:",omitzero"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.
 	Keep bool `json:",omitempty"`
 	// Admitted is what the leader that let this disk in had committed. It is kept until the disk has a file.
@@ -91,6 +93,14 @@ func (id Identity) Promoting() bool {
 
 // OtherThan reports whether the disk, and so its log, is known to be of another cluster than this.
 func (id Identity) OtherThan(cluster uint64) bool { return id.Cluster != 0 && id.Cluster != cluster }
+
+// Conversions says whose disks are known to have turned from read replicas' into founders', which no storage file shows.
+type Conversions struct {
+	// Own is set if this directory's has.
+	Own bool `json:",omitempty"`
+	// Fellows has the peer URLs of those that it has met as founders in a forced promotion.
+	Fellows []string `json:",omitempty"`
+}
 
 // Meeting says that the cluster was alive At some time, and which Token its voters have.
 type Meeting struct {

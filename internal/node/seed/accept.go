@@ -64,6 +64,7 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 	if id, _ := live.Identity(); id.ReadReplica {
 		return completeReadReplica(ctx, dir, logger)
 	}
+	converted := conversions(dir)
 	newest, err := newestDisk(ctx, dir, logger)
 	if err == nil {
 		err = dir.Reinstate(newest)
@@ -73,7 +74,7 @@ func Accept(ctx context.Context, path string, opts AcceptOptions, logger *slog.L
 	}
 
 	seed := datadir.Seed{Raise: !opts.KeepRevision, Accepted: true, Absentees: opts.Absentees}
-	if err := seedOrBlank(ctx, dir, datadir.Identity{Seed: &seed}, logger); err != nil {
+	if err := seedOrBlank(ctx, dir, datadir.Identity{Seed: &seed, Converted: converted}, logger); err != nil {
 		return Accepted{}, err
 	}
 	if err := live.RequireOwnStore(); err != nil { // only now, as the log may have had the cut
@@ -132,7 +133,7 @@ func seedOrBlank(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, l
 
 // Blank returns the identity of an empty disk that founds in a seed's place.
 func Blank(of datadir.Identity) datadir.Identity {
-	return datadir.Identity{Seed: &datadir.Seed{Peers: of.Seed.Peers}, Regions: of.Regions}
+	return datadir.Identity{Seed: &datadir.Seed{Peers: of.Seed.Peers}, Regions: of.Regions, Converted: of.Converted}
 }
 
 func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logger *slog.Logger) error {
@@ -152,9 +153,11 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 		}
 	}
 	incomplete := history.Last > 0 && !live.EndsAt(history.Last)
+	converted := plan.Converted
+	converted.Own = old.Converted.Own || old.ReadReplica || old.Promoting() && history.Last > 0
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
-	disowned := datadir.Identity{Members: old.Members, Accepted: history, Incomplete: incomplete, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions}
+	disowned := datadir.Identity{Members: old.Members, Accepted: history, Incomplete: incomplete, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions, Converted: converted}
 	if err := applyLog(ctx, live, disowned, logger); err != nil {
 		return err
 	}
@@ -187,7 +190,7 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 	} else if err := backend.Seal(live.State()); err != nil {
 		return err
 	}
-	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Incomplete: incomplete, Dispute: old.Dispute, Regions: plan.Regions})
+	return live.SaveIdentity(datadir.Identity{Seed: &seed, Accepted: history, Incomplete: incomplete, Dispute: old.Dispute, Regions: plan.Regions, Converted: converted})
 }
 
 // applyLog gives the disk an identity, and applies what follows the storage file in the log.

@@ -69,6 +69,22 @@ func outdone(dir *datadir.Dir, live datadir.Identity) (datadir.Disk, datadir.Ide
 	return "", datadir.Identity{}
 }
 
+// conversions returns those that the live disk knows of. An order shows none, as a replica may have missed it.
+// But a founder gives way, or records a founding, only once all are founders.
+func conversions(dir *datadir.Dir) datadir.Conversions {
+	id, _ := dir.Live().Identity() // it may be missing or damaged
+	known := id.Converted
+	if aside, _ := outdone(dir, id); id.Promoting() && aside != "" {
+		known.Fellows = slices.Concat(slices.Collect(maps.Values(id.Seed.Peers))...)
+	} else if _, mark, err := dir.Live().Origin(); err == nil && mark.Index == 0 && id.Founding != nil && id.Founding.Regions.Serial != 0 {
+		for _, m := range id.Founding.Members {
+			known.Fellows = append(known.Fellows, m.PeerURLs...)
+		}
+	}
+	slices.Sort(known.Fellows)
+	return known
+}
+
 // Committed returns the last revision that a founder's own disk knew to be committed, which its takeover has until the founding.
 // A member's log may go on with entries in whose place another leader has acknowledged others. The fourth release notes none.
 func Committed(id datadir.Identity) int64 {
