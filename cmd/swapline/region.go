@@ -162,7 +162,7 @@ type regionPromoteCommand struct {
 func (c *regionPromoteCommand) Run(ctx context.Context) error {
 	order := region.Order{Verb: region.Promote, Region: c.Region, GiveUp: c.GiveUp, DryRun: c.DryRun}
 	if c.Force {
-		order.Verb = region.Force
+		order.Verb, order.DryRun = region.Force, true
 	} else if len(c.GiveUp) > 0 {
 		return errors.New("--give-up needs --force: for a planned switch, register the standby without those replicas")
 	}
@@ -172,6 +172,11 @@ func (c *regionPromoteCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w. A planned switch needs a leader: if the primary is lost, see --force", err)
 	} else if err != nil {
 		return err
+	}
+	if c.Force {
+		if report, err = c.confirm(ctx, order, report); err != nil {
+			return err
+		}
 	}
 	if report.Loss != nil {
 		printLoss(*report.Loss)
@@ -184,6 +189,22 @@ func (c *regionPromoteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return printRegions(report)
+}
+
+// confirm judges the dry run with which each forced promotion begins, since the fourth release knows no --give-up.
+// It then gives the order, if the operator wants more than that.
+func (c *regionPromoteCommand) confirm(ctx context.Context, order region.Order, tried region.Report) (region.Report, error) {
+	if tried.Loss != nil {
+		if names := tried.Loss.Unbidden(c.GiveUp); len(names) > 0 {
+			return tried, fmt.Errorf("%q would take no part, and may have writes after revision %d, which the others lack: "+
+				"start each, or to go on and lose those, name it in --give-up", names, tried.Loss.Revision)
+		}
+	}
+	if c.DryRun || tried.Loss == nil {
+		return tried, nil
+	}
+	order.DryRun = false
+	return c.order(ctx, order)
 }
 
 func printLoss(loss region.Loss) {

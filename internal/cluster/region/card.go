@@ -33,6 +33,11 @@ type card struct {
 	Members  []state.Member
 	Applied  uint64
 	Revision int64
+
+	// These two answer only tryDiskFirst, and the fourth release sets neither. Empty is set if no disk in
+	// the directory has data. SetAside is the last index on a disk of this Cluster that was set aside.
+	Empty    bool
+	SetAside uint64
 }
 
 func (a *Agent) card() (card, error) {
@@ -57,7 +62,8 @@ func (a *Agent) card() (card, error) {
 }
 
 func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]byte, error) {
-	if string(body) == tryDiskFirst {
+	canvassed := string(body) == tryDiskFirst
+	if canvassed {
 		if err := a.tryDisk(ctx); err != nil {
 			return nil, err
 		}
@@ -65,6 +71,10 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 	own, err := a.card()
 	if err != nil {
 		return nil, err
+	}
+	if canvassed && !own.Promoting {
+		last, mayHaveData := a.Store.Dir.SetAsideReach(own.Cluster)
+		own.Empty, own.SetAside = own.Applied == 0 && !mayHaveData, last
 	}
 	return encodeCard(own)
 }

@@ -24,7 +24,7 @@ type draft struct {
 }
 
 func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
-	order = seed.Promotion{Regions: d.next, Founders: map[string][]string{}}
+	order = seed.Promotion{Regions: d.next, Founders: map[string][]string{}, Vetted: true}
 	var doubt string
 	for i, m := range d.next.Primary.Replicas {
 		r, named := d.replies[i], slices.Contains(d.giveUp, m.Name)
@@ -32,7 +32,13 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 			if loss.Absent = append(loss.Absent, m.Name); !named {
 				doubt = cmp.Or(doubt, d.whyNotWithout(m.Name, r))
 			}
+			if r.Empty {
+				loss.Empty = append(loss.Empty, m.Name)
+			}
 			continue
+		}
+		if r.SetAside > d.reach() {
+			doubt = cmp.Or(doubt, fmt.Sprintf("%q has set aside a disk that is ahead of its present one: to go on from that, see %s", m.Name, runbook))
 		}
 		order.Founders[m.Name], loss.Revision = m.PeerURLs, max(loss.Revision, r.Revision)
 		if r.Silence != 0 {
@@ -50,6 +56,16 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 	return order, loss, nil
 }
 
+// reach returns the last index that a founder has applied.
+func (d draft) reach() (last uint64) {
+	for _, r := range d.replies {
+		if d.mayFound(r.card) && !slices.Contains(d.giveUp, r.Name) {
+			last = max(last, r.Applied)
+		}
+	}
+	return last
+}
+
 func (d draft) mayFound(c card) bool {
 	takeover, _ := d.next.LastTakeover()
 	return c.Region == d.next.Primary.Name && (c.Promoting || c.Cluster == takeover.Cluster && c.Applied > 0)
@@ -65,8 +81,10 @@ func (d draft) whyNotWithout(name string, r reply) string {
 		return fmt.Sprintf("%q does not answer, or cannot write to its disk (%v): mend it, or try a longer --timeout", name, r.err)
 	case r.Cluster != 0 && r.Regions.Replaced(takeover.Cluster):
 		return fmt.Sprintf("%q has carried out an earlier order: wait for the others to join it", name)
-	case r.Applied == 0:
+	case r.Empty:
 		return ""
+	case r.Applied == 0:
+		return fmt.Sprintf("%q has no file, but may have set a disk aside in doubted/: to go on from that, see %s", name, runbook)
 	case r.Cluster == takeover.Cluster:
 		return fmt.Sprintf("%q lacks --region %s: restart it with that", name, d.next.Primary.Name)
 	}

@@ -92,6 +92,9 @@ func (a *Agent) servePledge(_ context.Context, _ peer.Identity, body []byte) ([]
 	if a.Region == "" || order.Regions.Primary.Name != a.Region || order.Founders[a.Name] == nil {
 		return nil, refusef("the order is not for %q", a.Name)
 	}
+	if !order.Vetted && len(order.Founders) < len(order.Regions.Primary.Replicas) && a.Store.Applier.Applied() > 0 { // with no file, it could take no order itself
+		return nil, refusef("a replica of an earlier release may leave none out: give this release's command the endpoint of %q", a.Name)
+	}
 	accepted, err := seed.Pledge(a.Store, order)
 	if err == nil && !accepted {
 		a.role.reopen()

@@ -17,7 +17,7 @@ func encodeCard(c card) ([]byte, error) {
 	return proto.Marshal(&regionpb.Card{
 		Name: c.Name, Region: c.Region, PeerUrls: c.PeerURLs, Store: uint64(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, SilenceNanos: int64(c.Silence),
-		Regions: packRegions(c.Regions), Members: memberpb.FromState(c.Members), Applied: c.Applied, Revision: c.Revision,
+		Regions: packRegions(c.Regions), Members: memberpb.FromState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside,
 	})
 }
 
@@ -27,7 +27,7 @@ func decodeCard(body []byte) (card, error) {
 	return card{
 		Name: c.Name, Region: c.Region, PeerURLs: c.PeerUrls, Store: state.StoreID(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, Silence: time.Duration(c.SilenceNanos),
-		Regions: unpackRegions(c.Regions), Members: memberpb.ToState(c.Members), Applied: c.Applied, Revision: c.Revision,
+		Regions: unpackRegions(c.Regions), Members: memberpb.ToState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside,
 	}, err
 }
 
@@ -35,13 +35,13 @@ func encodePromotion(order seed.Promotion) ([]byte, error) {
 	founder := func(name string) *memberpb.Member {
 		return &memberpb.Member{Name: name, PeerUrls: order.Founders[name]}
 	}
-	return proto.Marshal(&regionpb.Promotion{Regions: packRegions(order.Regions), Founders: convert(slices.Sorted(maps.Keys(order.Founders)), founder)})
+	return proto.Marshal(&regionpb.Promotion{Regions: packRegions(order.Regions), Founders: convert(slices.Sorted(maps.Keys(order.Founders)), founder), Vetted: order.Vetted})
 }
 
 func decodePromotion(body []byte) (seed.Promotion, error) {
 	var p regionpb.Promotion
 	err := proto.Unmarshal(body, &p)
-	order := seed.Promotion{Regions: unpackRegions(p.Regions), Founders: map[string][]string{}}
+	order := seed.Promotion{Regions: unpackRegions(p.Regions), Founders: map[string][]string{}, Vetted: p.Vetted}
 	for _, m := range p.Founders {
 		order.Founders[m.Name] = m.PeerUrls
 	}

@@ -40,11 +40,17 @@ type regions struct {
 // startRegions follows the manual, but for the registration.
 func startRegions(t *testing.T, size int) *regions {
 	t.Helper()
+	return startRegionsWith(t, cluster.Options{Size: size})
+}
+
+func startRegionsWith(t *testing.T, options cluster.Options) *regions {
+	t.Helper()
 	var (
-		s  = new(regions)
-		id string
+		s, size = new(regions), options.Size
+		id      string
 	)
-	s.stage = layOut(t, cluster.Options{Size: size, TLS: true, Flags: shortLog, NodeFlags: func(index int) []string {
+	options.TLS, options.Flags = true, shortLog
+	options.NodeFlags = func(index int) []string {
 		if index >= 2*size {
 			return nil
 		} else if index >= size {
@@ -55,7 +61,8 @@ func startRegions(t *testing.T, size int) *regions {
 			flags = append(flags, "--follow="+strings.Join(urlsOf(s.west, func(n *node) string { return n.PeerURL }), ","))
 		}
 		return flags
-	}})
+	}
+	s.stage = layOut(t, options)
 	id, s.east = s.initStore(s.Node(0)), s.Nodes()
 	s.must(s.StartAll())
 	s.whole(s.east...)

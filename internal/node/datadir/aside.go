@@ -12,3 +12,18 @@ func (d *Dir) SetAsideWithData() (_ Disk, ok bool) {
 	}
 	return "", false
 }
+
+// SetAsideReach reports whether a disk that was set aside may have data which its cluster has not rejected.
+// It also returns the last index that such a disk of this cluster can be read up to.
+func (d *Dir) SetAsideReach(cluster uint64) (last uint64, mayHaveData bool) {
+	for _, disk := range []Disk{d.doubtedAgain(), d.Doubted()} {
+		if id, _ := disk.Identity(); id.Keep { // it may be missing or damaged
+			continue
+		}
+		of, history, err := disk.History()
+		if mayHaveData = mayHaveData || err != nil || history.Last > 0; of == cluster {
+			last = max(last, history.Last)
+		}
+	}
+	return last, mayHaveData
+}

@@ -22,6 +22,8 @@ type Promotion struct {
 	Regions state.Regions
 	// Founders maps the name of each replica that takes part to its peer URLs.
 	Founders map[string][]string
+	// Vetted is set if each of the others was given up, or has no data. The fourth release leaves out any that is silent.
+	Vetted bool
 }
 
 // FoundersOf returns those of the order that a disk is carrying out.

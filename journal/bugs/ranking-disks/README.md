@@ -29,3 +29,6 @@
 | [promotion-names-a-lost-revision](promotion-names-a-lost-revision.md) | A promotion named a revision as kept that it had lost | fixed |
 | [wait-outlasts-the-absent-standby](wait-outlasts-the-absent-standby.md) | Starting the absent voter did not end the wait after a reboot | fixed |
 | [give-up-drops-every-replica-of-a-name](give-up-drops-every-replica-of-a-name.md) | `accept --give-up NAME` dropped every read replica of that name | fixed |
+| [blank-founder-passes-for-a-read-replica](blank-founder-passes-for-a-read-replica.md) | `accept` took a blank founder for the read replica at its address | fixed |
+| [promotion-drops-a-doubted-disk](promotion-drops-a-doubted-disk.md) | A forced promotion went without a disk that was set aside | fixed |
+| [old-replica-promotes-without-give-up](old-replica-promotes-without-give-up.md) | A promotion through a replica of the fourth release needed no `--give-up` | fixed |

@@ -8,7 +8,7 @@
 
 **Cause.** The old cluster's file lists the standby as read replicas. Only the URLs of `--wait-for` were checked against the founders'.
 
-**Fix.** No founder is awaited as a read replica. Its disk is ranked with the others.
+**Fix.** No founder is awaited as a read replica. Its disk is ranked with the others. That [went too far](blank-founder-passes-for-a-read-replica.md), and was narrowed.
 
 **Cost.** None.
 

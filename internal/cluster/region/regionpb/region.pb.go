@@ -41,6 +41,8 @@ type Card struct {
 	Applied        uint64                 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	Revision       int64                  `protobuf:"varint,13,opt,name=revision,proto3" json:"revision,omitempty"`
 	ReachesStandby bool                   `protobuf:"varint,14,opt,name=reaches_standby,json=reachesStandby,proto3" json:"reaches_standby,omitempty"`
+	Empty          bool                   `protobuf:"varint,15,opt,name=empty,proto3" json:"empty,omitempty"`
+	SetAside       uint64                 `protobuf:"varint,16,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -173,11 +175,26 @@ func (x *Card) GetReachesStandby() bool {
 	return false
 }
 
+func (x *Card) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
+func (x *Card) GetSetAside() uint64 {
+	if x != nil {
+		return x.SetAside
+	}
+	return 0
+}
+
 // Promotion is the body of CallPledge.
 type Promotion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       *Regions               `protobuf:"bytes,1,opt,name=regions,proto3" json:"regions,omitempty"`
 	Founders      []*memberpb.Member     `protobuf:"bytes,2,rep,name=founders,proto3" json:"founders,omitempty"`
+	Vetted        bool                   `protobuf:"varint,3,opt,name=vetted,proto3" json:"vetted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +241,13 @@ func (x *Promotion) GetFounders() []*memberpb.Member {
 		return x.Founders
 	}
 	return nil
+}
+
+func (x *Promotion) GetVetted() bool {
+	if x != nil {
+		return x.Vetted
+	}
+	return false
 }
 
 type Regions struct {
@@ -426,7 +450,7 @@ var File_internal_cluster_region_regionpb_region_proto protoreflect.FileDescript
 
 const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\xc5\x03\n" +
+	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\xf8\x03\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1b\n" +
@@ -442,10 +466,13 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\amembers\x18\v \x03(\v2\x17.swapline.member.MemberR\amembers\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x1a\n" +
 	"\brevision\x18\r \x01(\x03R\brevision\x12'\n" +
-	"\x0freaches_standby\x18\x0e \x01(\bR\x0ereachesStandby\"t\n" +
+	"\x0freaches_standby\x18\x0e \x01(\bR\x0ereachesStandby\x12\x14\n" +
+	"\x05empty\x18\x0f \x01(\bR\x05empty\x12\x1b\n" +
+	"\tset_aside\x18\x10 \x01(\x04R\bsetAside\"\x8c\x01\n" +
 	"\tPromotion\x122\n" +
 	"\aregions\x18\x01 \x01(\v2\x18.swapline.region.RegionsR\aregions\x123\n" +
-	"\bfounders\x18\x02 \x03(\v2\x17.swapline.member.MemberR\bfounders\"\xde\x01\n" +
+	"\bfounders\x18\x02 \x03(\v2\x17.swapline.member.MemberR\bfounders\x12\x16\n" +
+	"\x06vetted\x18\x03 \x01(\bR\x06vetted\"\xde\x01\n" +
 	"\aRegions\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x121\n" +
 	"\aprimary\x18\x02 \x01(\v2\x17.swapline.region.RegionR\aprimary\x121\n" +

@@ -1,0 +1,91 @@
+//go:build faults
+
+package scenarios
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+)
+
+// loseEastWithOneReplicaAhead leaves "/app/late" only on the disk of the standby's first replica, which is stopped.
+func (s *regions) loseEastWithOneReplicaAhead() (ahead *node) {
+	s.t.Helper()
+	s.region(s.east, "register", "west", "replica-4", "replica-5", "replica-6")
+	for _, n := range s.west[1:] {
+		s.must(n.Terminate(s.within(patience)))
+	}
+	late := s.save(s.app(s.east), "/app/late")
+	s.awaitMetric(s.west[0], "etcd_debugging_mvcc_current_revision", float64(late))
+	s.must(s.west[0].Terminate(s.within(patience)))
+	s.KillAll()
+	s.run(s.west[1:]...)
+	return s.west[0]
+}
+
+// Promises: region-2.
+func TestForcedPromotionDoesNotGiveUpADiskThatWasSetAside(t *testing.T) {
+	s := startRegions(t, 3)
+	ahead := s.loseEastWithOneReplicaAhead()
+	s.must(os.RemoveAll(filepath.Join(ahead.DataDir, "replica", "log")))
+	s.run(ahead)
+	s.refuses(`"replica-4" has no file, but may have set a disk aside`, s.west[1:], "promote", "west", "--force", asRoot)
+	s.region(s.west[1:], "promote", "west", "--force", "--dry-run", "--give-up=replica-4")
+
+	t.Log("a replica that has no disk at all need not be named")
+	ahead.Kill()
+	moved := ahead.DataDir + "-moved"
+	s.must(os.Rename(ahead.DataDir, moved))
+	s.run(ahead)
+	s.region(s.west[1:], "promote", "west", "--force", "--dry-run")
+
+	t.Log("the runbook goes on from the disk")
+	s.wipe(s.Nodes()...)
+	s.must(os.RemoveAll(ahead.DataDir))
+	s.must(os.Rename(moved, ahead.DataDir))
+	s.operate(ahead, "accept")
+	files, err := filepath.Glob(filepath.Join(ahead.DataDir, "replica", "state", "state-*.db"))
+	s.must(err)
+	for _, n := range s.east {
+		s.restore(n, files[0], "--skip-hash-check", "--allow-missing-writes")
+	}
+	s.run(s.east...)
+	s.expectKeys(s.app(s.east), "/app/late")
+}
+
+// startRegionsInAnUpgrade runs the fourth release on the nodes with these indexes.
+func startRegionsInAnUpgrade(t *testing.T, old ...int) *regions {
+	t.Helper()
+	released, current := clustertest.FourthRelease(t), clustertest.Binary(t)
+	return startRegionsWith(t, cluster.Options{Size: 3, Command: []string{"sh", "-c", `exec "$BUILD" serve $HOLD "$@"`, "sh"}, NodeEnv: func(index int) []string {
+		if slices.Contains(old, index) {
+			return []string{"BUILD=" + released, "HOLD="}
+		}
+		return []string{"BUILD=" + current, "HOLD=--hold-cluster-version=4"}
+	}})
+}
+
+// Promises: region-2.
+func TestForcedPromotionOfTheFourthReleaseNeedsGiveUp(t *testing.T) {
+	s := startRegionsInAnUpgrade(t, 3, 4, 5)
+	s.loseEastWithOneReplicaAhead()
+	s.refuses(`["replica-4"] would take no part`, s.west[1:], "promote", "west", "--force", asRoot)
+	s.region(s.west[1:], "promote", "west", "--force", "--give-up=replica-4")
+	s.expectKeys(s.app(s.west[1:]))
+}
+
+// A replica can fall silent after the command's dry run, and the released command makes none.
+//
+// Promises: region-2.
+func TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut(t *testing.T) {
+	s := startRegionsInAnUpgrade(t, 5)
+	ahead := s.loseEastWithOneReplicaAhead()
+	s.refuses(`the endpoint of "replica-5"`, s.west[2:], "promote", "west", "--force", "--give-up=replica-4", "--timeout=3s", asRoot)
+	s.run(ahead)
+	s.region(s.west[2:], "promote", "west", "--force")
+	s.expectKeys(s.app(s.west), "/app/late")
+}
