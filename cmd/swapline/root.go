@@ -63,8 +63,13 @@ func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Met
 
 // untilAnswered repeats a call for as long as its error may pass.
 func untilAnswered[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	var earlier error
 	for {
 		result, err := call()
+		if status.Code(err) == codes.DeadlineExceeded && earlier != nil { // that may say what to do
+			return result, status.Errorf(codes.DeadlineExceeded, "%v, and before that: %v", inWords(err), inWords(earlier))
+		}
+		earlier = err
 		passing := status.Code(err) == codes.Unavailable && !errors.Is(err, state.ErrNotUpgraded) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
 		if !passing || !wait.Sleep(ctx, askPause) {
 			return result, err

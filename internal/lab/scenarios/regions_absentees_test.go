@@ -84,7 +84,7 @@ func TestForcedPromotionOfTheFourthReleaseNeedsGiveUp(t *testing.T) {
 func TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut(t *testing.T) {
 	s := startRegionsInAnUpgrade(t, 5)
 	ahead := s.loseEastWithOneReplicaAhead()
-	s.refuses(`the endpoint of "replica-5"`, s.west[2:], "promote", "west", "--force", "--give-up=replica-4", "--timeout=3s", asRoot)
+	s.refuses(`the endpoint of "replica-5"`, s.west[2:], "promote", "west", "--force", "--give-up=replica-4", "--timeout=5s", asRoot)
 	s.run(ahead)
 	s.region(s.west[2:], "promote", "west", "--force")
 	s.expectKeys(s.app(s.west), "/app/late")
