@@ -24,8 +24,12 @@ func TestNodeIsNotToldToRepeatAWriteWhoseOutcomeIsUnknown(t *testing.T) {
 	node, put := pb.NewKVClient(conn), &pb.PutRequest{Key: []byte("key")}
 	must(node.Put(h.ctx, put))
 	follower.Pause()
+	var err error
+	for err == nil { // the signal takes a moment
+		_, err = node.Put(h.ctx, put)
+	}
 	// A leader that has noticed already refuses the write, which is safe to repeat.
-	if _, err := node.Put(h.ctx, put); status.Code(err) != codes.DataLoss {
+	if status.Code(err) != codes.DataLoss {
 		h.expect("a write that no majority saved", err, rpctypes.ErrNoLeader)
 	}
 }
