@@ -18,5 +18,5 @@ That is 70,000 requests a second on five replicas, through a swap of 1.2 GB. Eve
 | Catch-up, s | 1.07, 1.17, 1.11 | 1.14, 1.06, 1.00 |
 | CPU a request, µs | 159, 153, 156 | 156, 149, 148 |
 
-A write takes about 1 ms longer. That is probably [the log's second sync](../bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md), which was not measured alone.
+A write takes about 1 ms longer. That is probably [the log's second sync](../bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md), which was not measured alone, and has since been undone.
 The other figures' ranges overlap. The three fleets were not run, and their disk was the limit before, so they may hold fewer machines.

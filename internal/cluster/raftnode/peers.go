@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,6 +75,16 @@ func (p *peers) sumOfBoots(ids []uint64) (sum uint64) {
 		sum += p.boots[id]
 	}
 	return sum
+}
+
+// allWaitForGood reports whether each of the voters, but for self, last said that its wait is not timed.
+func (p *peers) allWaitForGood(voters []uint64, self uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.ContainsFunc(voters, func(id uint64) bool {
+		r, heard := p.reports[id]
+		return id != self && (!heard || r.TimedWait)
+	})
 }
 
 // forget drops a former member.

@@ -151,3 +151,9 @@ const (
 	// consultInterval is how often a member greets its informants, if it has any.
 	consultInterval = time.Second
 )
+
+// For writer.go.
+const (
+	// markDelay is the longest that a batch stays unmarked while the disk keeps up.
+	markDelay = 250 * time.Millisecond
+)

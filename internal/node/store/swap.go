@@ -155,6 +155,11 @@ func (s *Store) AlignLog() error {
 // SyncLog makes everything appended so far durable, waiting out a full disk.
 func (s *Store) SyncLog(ctx context.Context) error { return s.untilThereIsRoom(ctx, s.Log.Sync) }
 
+// SyncLogUnmarked is SyncLog by [raftlog.Log.SyncUnmarked].
+func (s *Store) SyncLogUnmarked(ctx context.Context) error {
+	return s.untilThereIsRoom(ctx, s.Log.SyncUnmarked)
+}
+
 func (s *Store) untilThereIsRoom(ctx context.Context, sync func() error) error {
 	for warned := false; ; warned = true {
 		err := sync()

@@ -44,7 +44,7 @@ func TestNoDeathOrTornPowerCutCostsAnUnmarkedBatch(t *testing.T) {
 				synced := untilReused(t, l)
 				must(t, d.Set(stopsAt("log.*", dice.IntN(60))))
 				next := appendBatch(l, 1+dice.IntN(70_000))
-				for ; l.syncUnmarked() == nil; next = appendBatch(l, 1+dice.IntN(140_000), dice.IntN(2_000)) {
+				for ; l.SyncUnmarked() == nil; next = appendBatch(l, 1+dice.IntN(140_000), dice.IntN(2_000)) {
 					synced = next
 					l.Trim(synced[0].GetIndex() - 1)
 				}

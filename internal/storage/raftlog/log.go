@@ -2,7 +2,8 @@
 //
 // [Log.Append] changes memory only. [Log.Sync] writes all that has changed as
 // one batch to the newest of a row of segment files, and syncs it. It then marks
-// the batch as synced in a file apart, and syncs that.
+// the batch as synced in a file apart, and syncs that. [Log.SyncUnmarked] leaves
+// the second sync to a later [Log.Mark].
 //
 // Invariants:
 //

@@ -63,7 +63,7 @@ func TestUnmarkedBatchIsDurableAndItsLossIsDamageOnceItIsMarked(t *testing.T) {
 		syncBatch(t, l, 100)
 		start := l.writer.end
 		want := appendBatch(l, 2_000)
-		must(t, l.syncUnmarked())
+		must(t, l.SyncUnmarked())
 		if marked {
 			must(t, l.Mark())
 		}

@@ -57,15 +57,15 @@ type batch struct {
 // If the disk is full, the error wraps [syscall.ENOSPC], nothing is lost, and
 // Sync may be called again. Any other error wraps [ErrBroken] and is final.
 func (l *Log) Sync() error {
-	if err := l.syncUnmarked(); err != nil {
+	if err := l.SyncUnmarked(); err != nil {
 		return err
 	}
 	return l.Mark()
 }
 
-// syncUnmarked is the first half of Sync. If the power fails before the
+// SyncUnmarked is Sync with one sync of the disk in place of two. If the power fails before the
 // next [Log.Mark], and the disk then loses the end of the log, Open takes that for a torn write.
-func (l *Log) syncUnmarked() error {
+func (l *Log) SyncUnmarked() error {
 	w := &l.writer
 	if w.broken != nil {
 		return w.broken

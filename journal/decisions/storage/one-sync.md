@@ -1,6 +1,6 @@
 # One sync for a batch
 
-**Status:** the single sync is [undone](../../bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md). The rest is current.
+**Status:** current.
 
 ## The problem
 
