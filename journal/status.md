@@ -4,19 +4,28 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 
 ## Bugs, as of 2027-01-09
 
-Of 91 known cases, 39 have fixes. Three model-run testers found 7 more. So 59 are open, beside the older [known issues](../docs/known-issues.md). The later sections describe the fourth release.
+Of 91 known cases, 88 have fixes. Left are the dark endpoint, an expired token that ends a Go client's watches, and `REFUSED_STREAM` among large writes.
+Model-run testers made 46 more finds, many of them in the fixes, and 12 of those are open. The [known issues](../docs/known-issues.md) have 68 entries, nine with no test. The later sections here describe the fourth release.
 
-1. **Bring back da4d8dff,** which fixes six losses in `accept`. With it, `TestCrashPoints/accepting_twice` failed at `log.open.mkdir` and `rejoin.drop`. Its rule for a missing log is the suspect.
-2. **Bring back 0af5da42,** which fixes six bugs of forced promotions. `TestForcedPromotionSaysWhatIsLostAndTheOldRegionYields` fails with it, and it changes the simulator's `force`, which needs a review.
-   Four more were taken back, each as the likely cause of a failing test:
-   173a4355 (archive: `TestSeeds` 3 and two scenarios), e2fc7f90 (`TestEndpointSyncAtAReadReplica…`), dfc70397 (`TestAuthAgainstEtcd`), and the gateway's and locks' fixes up to 98a14009 (`TestGatewayKeepsToTheMemoryBudget`).
-3. **No tester has tried any fix,** no cost was measured, and no full run of `.ci/run` has passed on the final commit. The cases were not rerun on it.
-4. **Most open bugs have no expected-failure test** and no entry here. The README lists only those that lose data or answer wrongly.
-5. **Changed tests to review:** `TestACutIsRefusedIfTheStoresDiffer`, three watch tests that expected progress at the last event, and `TestEachReleasesLogAppliesAsItDid`, which now extends the digests as the applier does.
-6. The migration's `CallEtcdReach` and phase `Diverged`, and the archive's recall, have no test in a mixed cluster. No seeded run follows the runbooks. The older suspicions and limits are untouched.
+Next, worst first:
 
-The core's tester checked 1.2 million calls at f7ed10af under 518 faults and 284 swaps, and found no loss or wrong answer. It did not check limits on time or memory, locks, quotas or TLS. The other two ran for only minutes.
-Leads, by reading: a read of the key `health` skips rate limits; a lock waiter whose password changes cannot withdraw; a copy of a kept disk loses its leased keys; an export drops quotas; a replica with no file may refuse a large transaction as too new.
+1. **Losses and wrong answers with a fix left to try.**
+   A bumped restore of etcd: `migrate/diverge.go` excuses missing keys below the floor, though etcd's raft index went back.
+   TimeToLive before a cut: etcd's restarted leader says that a lease is gone, and `revert` trusts that too.
+   An unmounted volume: `NoteVolume` reads only the places that `defaultPlaces` chose.
+   [The last 250 ms](bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md), whose fix was undone.
+   Of the older limits, nobody has tried reverted counters, the watch after such a revert, the reverted first voter or corrupted memory.
+2. **Faults that fixes brought.** A third of a fleet starts a hold (`serve/lease/census.go`). Node's reads do not fail over (`wouldShun`). MemberList is refused (`api/discovery.go`).
+   A first bootstrap waits for a volume. Below version 4 a restart counts as a reboot, which breaks write-4 and made both `…AnOldBuild` tests gentler.
+3. **Incomplete fixes.** Nested reads still cost leases, and each step of a job walks its whole request. Repeated deletions of keys that were dead already. A priority returns the lead to a blocked voter. `drain` does not ask whether the others can talk.
+4. **Unsteady tests.** `TestManyShortLeasesOutlastAJobOnAStarvedLeader` failed 1 of 12 runs beside others. `TestRepliesOfAFloodOfWritesAllArrive` fails on full cores. [The test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md) failed once.
+5. **No tester has tried** the list of calls on a lock's key (71abf3f8, also not in a mixed cluster), the last fixes of founding (48fb5b0d, 4602858b), those for grpc-proxy, or Node's `DataLoss`.
+   Unreviewed changes of tests: 65a2422e, e7a6889a, and two lock tests in 71abf3f8.
+6. **Kinds that are not fixed as kinds.** Calls have no single door, and the test that walks them leaves out the memory budget and status pages. `accept`, promotions and restores each decide who has been heard.
+   CI lacks etcd 3.5.0, which differed in deletions at its floor in one run. Of the older suspicions, the slow swaps, the gentler gates and scenarios under the race detector are untouched.
+7. **The cases** were each run with their fix, and not all together on the last commit. Three cases of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
+
+[The testers' runs and leads](reviews/breaking-the-fixes-since-f7ed10af.md) and [what the fixes cost](measurements/cost-of-the-fixes-since-f7ed10af.md) have their own pages. The three fleets were not timed.
 
 ## Machines held
 

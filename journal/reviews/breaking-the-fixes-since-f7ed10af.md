@@ -1,6 +1,6 @@
 # Tries at breaking the fixes since f7ed10af
 
-All were model-run, on real processes, on a machine that other work kept busy. So none checked the limit of 500 ms. Each find has its entry under [bugs](../bugs/README.md).
+All were model-run, on real processes, on a machine that other work kept busy. So none checked the limit of 500 ms. A find that is fixed has an entry under [bugs](../bugs/README.md), and the others are [known issues](../../docs/known-issues.md).
 
 Of the first 24 finds, about half came from a fix, and most of the rest were holes that a fix had left. Random faults found almost none: reading each change did.
 
@@ -10,6 +10,8 @@ Of the first 24 finds, about half came from a fix, and most of the rest were hol
 | Clients, a6822b08 | 7 | Six runs of mixed clients with TLS, users and 128 MiB. kube-apiserver through 45 faults and 14 swaps. 15,000 nested transactions against etcd |
 | The operator's tools, a6822b08 | 6, and a loss seen once | Three migrations under faults, with 57,581 writes. Upgrades and ways back from two releases. Six exports |
 | Promotions, the archive and `accept`, 6d3d86fd | 6 | 22 promotions with founders killed, 180 restores from archives, and 40 set-ups of `accept` |
+| Later fixes of the core and clients, 90d95343 | 8 | Three recorded runs with 46 faults and 34 swaps. 8.9 million watch events against a model. 161 rounds of deletions against etcd. Ten rounds of four drains at once |
+| Later fixes of recovery and migration, bf813ab2 | 7 | Three rolling upgrades, 28 switches of regions and four migrations under faults, with about 81,000 writes |
 
 ## Changed tests
 
@@ -17,11 +19,15 @@ Each was read by a reviewer who had not written it.
 
 | Test | Verdict |
 |---|---|
-| The simulator's `checkArchive` and `TestABaseWithAJobInIt…`, as of 7347aa39 | Weaker: no restore without a target, and no check of the refusal during a large write |
+| The simulator's `checkArchive` and `TestABaseWithAJobInIt…`, as of 7347aa39 | Weaker: no restore without a target, and no check of the refusal during a large write. 65a2422e brings both back |
 | The simulator's `force` | As strict. It names every machine that is off, so only the stories meet the refusal |
 | `TestACutIsRefusedIfTheStoresDiffer`, `TestALockWaiterWhoseKeyIsTakenBack…` | A new set-up, and the same verdict |
 | The comparison with etcd | One narrow exception, which requires that a stranger's empty transaction is refused |
 | The tests of forced promotions, planned switches and sick endpoints, and the simulator's timed failures | Stricter |
+| Three watch tests of progress at a stop, and `TestEachReleasesLogAppliesAsItDid` | As strict |
+| Both `…AnOldBuild` tests | **Weaker:** they need `resume` after a plain kill. Not mended |
+| Two tests of wrong clocks in a restore | As safe, but neither founds a cluster under a wrong clock any more |
+| `TestPromisesHoldThroughAMigrationWithCrashes` | A stricter checker, and a milder fault |
 
 ## Leads that nobody has followed
 
@@ -35,5 +41,7 @@ Each was read by a reviewer who had not written it.
 - `Claim.precedes` drops a read replica of an older cluster, even if that went on after the newer was founded. An unlisted read replica whose disk is set aside never calls.
 - Changes of users after an archive's last revision may be out of reach of any `--until`.
 - The locators of a partial replica's leap or file are outside the memory budget, and a file that begins in a feed passes `Busy`.
+- A new login's read at a lagging replica that is cut off can wait for two rounds. `etcdctl endpoint health` now fails under a limit on reads.
+- `--wait-for` counts a blank founder at that URL as heard. A refrozen etcd 3.5 may be confirmed if its first alarm has left its log.
 - Not run in a mixed cluster: a leader that hears nobody or gets no large packets, and turning a switch back.
 - Not covered: power cuts, disk faults and large files in recorded runs; nginx under faults; a crowd of logins in a long swap; `--etcd-is-gone`; TLS in a migration.
