@@ -21,7 +21,7 @@ type Request struct {
 	// Here does it on the leader, and There asks the next hop to.
 	Here  func(context.Context) error
 	There func(context.Context, peer.Address) error
-	// Timeout, if set, limits the search for a leader that takes the work.
+	// Timeout, if set, limits the search for a leader that takes the work. That starts when the first try has failed.
 	Timeout time.Duration
 }
 
@@ -37,8 +37,12 @@ type Forwarder struct {
 // the next only after a definite refusal. It returns ErrGRPCNoLeader only if nothing has happened.
 func (c Forwarder) Run(ctx context.Context, e Request) error {
 	began, tries := time.Now(), 0
+	var firstEnded time.Time
+	var term uint64
 	attempt := func(way Route, valid context.Context) (err error) {
-		tries++
+		if tries++; way.Leader != 0 && way.Term > term {
+			began, term = time.Now(), way.Term
+		}
 		switch relay, relayed := c.Routes.relayForRequest(way, tries, time.Since(began)); {
 		case way.Leading:
 			err = e.Here(ctx)
@@ -55,9 +59,12 @@ func (c Forwarder) Run(ctx context.Context, e Request) error {
 		if next, _ := c.Routes.Get(); valid.Err() != nil && (way.Leader != 0 || next.Leader != 0) {
 			began = time.Now() // a leader may have kept it waiting, and the search starts only now
 		}
+		if tries == 1 {
+			firstEnded = time.Now()
+		}
 		return err
 	}
-	return c.retry(ctx, attempt, Refused, func() bool { return e.Timeout > 0 && time.Since(began) > e.Timeout })
+	return c.retry(ctx, attempt, Refused, func() bool { return e.Timeout > 0 && min(time.Since(began), time.Since(firstEnded)) > e.Timeout })
 }
 
 // retry is the one loop that sends anything to the leader again. It returns ErrGRPCNoLeader once it gives up.

@@ -208,3 +208,39 @@ func TestALeaderThatAppearsDuringALongTryIsTriedToo(t *testing.T) {
 		}
 	})
 }
+
+// The old leader refuses while it hands over, and is a relay afterwards. But it is slow to lose each call.
+func TestALeaderThatAppearsBetweenTwoTriesIsTriedFirst(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		next, began := peer.Address{URL: "next"}, time.Now()
+		err := r.Run(r.Life, Request{Timeout: time.Second, There: func(_ context.Context, to peer.Address) error {
+			switch way, _ := r.Routes.Get(); {
+			case to == next:
+				return nil
+			case way.Upstream == next:
+				time.Sleep(time.Second)
+			case to == leader && time.Since(began) > relayAfter:
+				time.AfterFunc(retryPause/2, func() { r.Routes.Set(Route{Leader: 2, Term: 1, Upstream: next}) })
+			}
+			return rpctypes.ErrGRPCNotLeader
+		}})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAWriteIsSentAgainHoweverLongItsFirstTryWasInDoubt(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		err := r.Run(r.Life, Request{Timeout: time.Second, There: func(_ context.Context, to peer.Address) error {
+			if to != leader {
+				return nil
+			}
+			time.Sleep(2 * time.Second)
+			return rpctypes.ErrGRPCNotLeader
+		}})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
