@@ -12,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Raft alone would take an election timeout to depose it, and its followers another to stand.
@@ -106,7 +105,8 @@ func TestPriorityReturnsNoLeadToAVoterThatGetsNoLargePackets(t *testing.T) {
 	_, err := pb.NewKVClient(s.Node(1).Conn()).Put(s.within(5*time.Second), &pb.PutRequest{Key: []byte("k"), Value: value})
 	if err != nil {
 		leader, _ := s.roles()
-		err = fmt.Errorf("%s is blocked and %s leads: %w", preferred.Name, leader.Name, err)
+		t.Errorf("%s is blocked and %s leads: %v", preferred.Name, leader.Name, err)
 	}
-	knownbug.FailsAtTimes(t, err)
+	s.SetLinks(s.Others(preferred), []*node{preferred}, cluster.Link{})
+	s.awaitLeaderAmong(preferred)
 }
