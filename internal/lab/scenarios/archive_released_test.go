@@ -23,12 +23,16 @@ func TestArchiveFetchesFromVotersOfTheFourthReleaseWhileOneHasTheEntries(t *test
 	reader, err := m.AddReadReplica()
 	m.must(err)
 	a := archiving{stage: m.stage, dir: filepath.Join(t.ArtifactDir(), "archive"), reader: reader}
-	miss := func(prefix string, wantedEras int) {
+	miss := func(prefix string, wantedEras int, trimming ...*node) {
 		t.Helper()
 		a.must(reader.Wipe())
+		missed := a.metric(leader, appliedEntries) + keptEntries // well past what the archive has
 		a.fill(leader, prefix, 1000, 100)
 		a.flushed(leader)
 		a.flushed(follower)
+		for _, n := range trimming {
+			a.awaitMetric(n, firstInLog, missed)
+		}
 		a.must(reader.StartWith([]string{"--archive", a.dir}, nil))
 		last := a.put(leader, "saved", prefix)
 		if spans := a.archived(last); len(spans) != wantedEras {
@@ -36,10 +40,10 @@ func TestArchiveFetchesFromVotersOfTheFourthReleaseWhileOneHasTheEntries(t *test
 		}
 		a.restored(last)
 	}
-	miss("before the archive/", 1)
-	miss("in the leader's log/", 1)
+	miss("before the archive/", 1, follower)
+	miss("in the leader's log/", 1, follower)
 	a.must(leader.Terminate(a.within(patience)))
 	a.must(leader.StartWith(shortLog, nil))
 	a.whole(leader, follower)
-	miss("in no log/", 2)
+	miss("in no log/", 2, leader, follower)
 }
