@@ -32,18 +32,38 @@ func (d Duties) vitalBeside(fit func(member uint64) bool) string {
 		return ""
 	}
 	var unfit []string
+	var all, remaining []uint64
 	for _, m := range voters {
-		if m.ID != self && !fit(m.ID) {
+		switch all = append(all, m.ID); {
+		case m.ID == self:
+		case fit(m.ID):
+			remaining = append(remaining, m.ID)
+		default:
 			unfit = append(unfit, m.Name)
 		}
 	}
 	switch {
 	case len(voters) < 3:
 		return "a cluster of under three voters needs each of them"
-	case len(voters)-1-len(unfit) <= len(voters)/2:
+	case len(remaining) <= len(voters)/2:
 		return fmt.Sprintf("a majority needs this voter while %q are down, behind or draining", unfit)
+	case !d.canElect(remaining, all):
+		return "a majority needs this voter while the others cannot reach each other"
 	}
 	return ""
+}
+
+// canElect reports whether one of some voters hears, and is heard by, enough of them for a majority of all.
+func (d Duties) canElect(some, all []uint64) bool {
+	return slices.ContainsFunc(some, func(leader uint64) bool {
+		linked := 0
+		for _, id := range some {
+			if d.Health.Hears(leader, id, all) && d.Health.Hears(id, leader, all) {
+				linked++
+			}
+		}
+		return linked > len(all)/2
+	})
 }
 
 // Left returns what a replica that has handed over still does for the others, or "".

@@ -46,8 +46,10 @@ type Report struct {
 	// Applying is how long the entry after Applied has been running, here or at a peer that began it sooner.
 	// It is not sent: peers work it out from Pace.
 	Applying time.Duration
-	// CanElect is [Judge.CanElect]. It and the Place are filled in only for other members.
+	// CanElect is [Judge.CanElect]. It, Unheard and the Place are filled in only for other members.
 	CanElect bool
+	// Unheard are the voters whose reports do not reach it.
+	Unheard VoterSet
 	Place
 	Vitals
 }

@@ -50,6 +50,7 @@ type report struct {
 	BlockedTerm uint64
 	// PriorityWaived is set while its priority is not to bring it the lead.
 	PriorityWaived bool
+	Unheard        health.VoterSet
 }
 
 func (r report) frame() []byte {
@@ -80,8 +81,19 @@ func (rp *reporter) report() report {
 		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
-		PriorityWaived: n.Succession.priorityWaived.Load(),
+		PriorityWaived: n.Succession.priorityWaived.Load(), Unheard: rp.unheard(),
 	}
+}
+
+func (rp *reporter) unheard() (set health.VoterSet) {
+	n := rp.node
+	heard := n.peers.recent(health.ReportLifetime)
+	for _, id := range n.voters {
+		if _, ok := heard[id]; !ok && id != n.id {
+			set |= health.SetOf(id, n.voters)
+		}
+	}
+	return set
 }
 
 // announce sends a report if one is due. A new need for the log cannot wait, and nor can a new hash.
@@ -107,7 +119,7 @@ func (rp *reporter) hear(from uint64, r report) {
 		place.Priority = 0
 	}
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
-		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Cold: r.Cold, Place: place,
+		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Unheard: r.Unheard, Cold: r.Cold, Place: place,
 	})
 	n.prover.hear(from, r)
 	rp.learnCommit(from, r)

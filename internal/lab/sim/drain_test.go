@@ -61,6 +61,24 @@ func TestDrainDoesNotCountOnAVoterThatCannotProveItsDisk(t *testing.T) {
 	})
 }
 
+func TestDrainWaitsUntilTheOtherVotersHearEachOther(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		o.read(o.write(o.machines[0]), o.machines...)
+		leader := o.leaderAmong(o.machines)
+		followers := except(o.machines, leader)
+		drain := func(ctx context.Context) error { return beginDrain(ctx, leader) }
+		o.connect(followers[:1], followers[1:], cluster.Link{Cut: cluster.BlackHole})
+		time.Sleep(5 * time.Second)
+		if o.call(drain) == nil {
+			o.must(errors.New("the leader drains while its followers cannot reach each other"))
+		}
+		o.connect(followers[:1], followers[1:], cluster.Link{})
+		time.Sleep(5 * time.Second)
+		o.must(o.call(drain))
+	})
+}
+
 func beginDrain(ctx context.Context, m *machine) error {
 	return m.conn().Invoke(ctx, api.BeginDrain, durationpb.New(0), new(emptypb.Empty))
 }

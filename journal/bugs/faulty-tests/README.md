@@ -13,3 +13,4 @@
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Three tests that failed now and then | fixed |
 | [archive-tests-lost-their-reach](archive-tests-lost-their-reach.md) | Two tests of the archive checked less after a fix | fixed |
 | [simulator-gives-up-a-shared-name](simulator-gives-up-a-shared-name.md) | The simulator gave up replicas by a name that two had | fixed |
+| [archive-test-outran-the-trimming](archive-test-outran-the-trimming.md) | A test of the archive outran the trimming of the logs | fixed |

@@ -24,3 +24,6 @@
 | [dial-outlasts-a-black-hole](dial-outlasts-a-black-hole.md) | Writes waited behind a dial that began in a black hole | fixed |
 | [fetch-waits-for-a-hung-leader](fetch-waits-for-a-hung-leader.md) | A follower waited 2 s for a file from a leader that was known to hang | fixed |
 | [progress-never-comes-at-a-distant-partial-replica](progress-never-comes-at-a-distant-partial-replica.md) | A distant partial replica answered no request for progress | fixed |
+| [write-gives-up-beside-a-new-leader](write-gives-up-beside-a-new-leader.md) | A write was refused a second after a new leader had appeared | fixed |
+| [priority-returns-the-lead-to-a-blocked-voter](priority-returns-the-lead-to-a-blocked-voter.md) | A priority returned the lead to a voter that got no large packets | fixed |
+| [drain-is-safe-though-the-others-cannot-talk](drain-is-safe-though-the-others-cannot-talk.md) | `drain` called a stop safe though the other voters could not reach each other | fixed |
