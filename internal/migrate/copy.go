@@ -30,7 +30,9 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 		return err
 	}
 	defer later.close()
+	var origin int64
 	err = k.withSnapshot(ctx, k.progress.fetched, func(s backup.EtcdSnapshot) error {
+		origin = s.Origin()
 		if err := k.vetSnapshot(ctx, s); err != nil {
 			return err
 		}
@@ -52,7 +54,7 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	}
 	k.cleared.Store(doubts)
 	k.opts.Logger.Info("copied a snapshot of etcd, and following it", "revision", k.mark().Revision)
-	return k.update(ctx, func(r *state.Migration) error { r.Phase = state.Following; return nil })
+	return k.update(ctx, func(r *state.Migration) error { r.Phase, r.Revision = state.Following, origin; return nil })
 }
 
 // copyCompacted copies what is left of the revisions up to the snapshot's floor, if the mirror lacks any.

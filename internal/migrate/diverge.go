@@ -74,7 +74,7 @@ func (m *mirror) vetSnapshot(ctx context.Context, s backup.EtcdSnapshot) error {
 	view := m.pin()
 	shown := view.Mark().Revision
 	err := requirePuts(ctx, view, s)
-	if err == nil && s.Floor() <= shown { // or a missing key may have been deleted since
+	if err == nil && (s.Floor() <= shown || m.restoredSince(s, shown)) { // or a missing key may have been deleted since
 		err = state.EachMirrored(view, func(_ []byte, last state.Position) error {
 			if last.Revision <= shown && !s.HasPut(last) {
 				return otherRevision(last.Revision)
@@ -84,6 +84,13 @@ func (m *mirror) vetSnapshot(ctx context.Context, s backup.EtcdSnapshot) error {
 	}
 	view.Release()
 	return m.noteDivergence(ctx, err)
+}
+
+// restoredSince reports whether a snapshot bears the traces of a restore that the mirror has not followed.
+func (m *mirror) restoredSince(s backup.EtcdSnapshot, shown int64) bool {
+	const ahead = 1 // by which early etcd 3.5 can store its index before that entry's changes
+	origin := m.record.Load().Revision
+	return origin != 0 && s.Origin() > origin+ahead || s.BumpedPast(shown)
 }
 
 // requirePuts fails if a snapshot has a key, at the mirror's revision, that the mirror has otherwise or not at all.

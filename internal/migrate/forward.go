@@ -110,6 +110,9 @@ func (p *proxy) call(ctx context.Context, request proto.Message) (etcd.Reply, er
 	if r := p.record.Load(); r.Phase != state.Following || p.lifted.Load() < r.Cuts {
 		return nil, rpctypes.ErrGRPCCorrupt
 	}
+	if question, ok := request.(*pb.LeaseTimeToLiveRequest); ok {
+		return p.etcd.TimeToLive(ctx, question)
+	}
 	return etcd.Call[etcd.Reply](ctx, p.etcd, request)
 }
 
@@ -188,7 +191,7 @@ func (p *proxy) copyEffect(ctx context.Context, request proto.Message) error {
 	}
 	if revocation, ok := request.(*pb.LeaseRevokeRequest); ok {
 		// The leader of etcd 3.7 renews a lease until it has applied the revocation itself. It answers this only then.
-		_, err := p.etcd.GrantedTTLs(ctx, []int64{revocation.ID})
+		_, _, err := p.etcd.GrantedTTLs(ctx, []int64{revocation.ID})
 		return err
 	}
 	if !strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
@@ -227,39 +230,43 @@ func (p *proxy) renewAtEtcd(ctx context.Context, all []state.KeepAlive, result *
 		}
 	}
 	ttls, err := p.etcd.Renew(ctx, ids)
-	for i, ttl := range ttls {
-		*answers[i] = ttl
-	}
-	if err != nil || !slices.Contains(ttls, 0) {
+	if err != nil {
 		return err
 	}
-	if mark, ok := p.awaitDeletions(ctx); ok {
-		result.Index, result.Revision = mark.Index, mark.Revision
-		return nil
+	var refused []int64
+	for i, ttl := range ttls {
+		if *answers[i] = cmp.Or(ttl, state.Unsettled); ttl == 0 {
+			refused = append(refused, ids[i])
+		}
 	}
-	for _, answer := range answers {
-		if *answer == 0 {
-			*answer = state.Unsettled
+	ended, mark := p.confirmEnds(ctx, refused)
+	for i, id := range ids {
+		if ttls[i] == 0 && ended[id] {
+			*answers[i], result.Index, result.Revision = 0, mark.Index, mark.Revision
 		}
 	}
 	return nil
 }
 
-// awaitDeletions returns a mark at which the mirror lacks the keys of the leases that etcd has ended, if one comes soon.
+// confirmEnds returns those of some leases that have ended, and a mark at which the mirror lacks their keys, if one comes soon.
 // Renewals wait with it, so it gives up at once while the mirror lacks what it last waited for.
-func (p *proxy) awaitDeletions(ctx context.Context) (_ backend.Mark, ok bool) {
-	if p.mark().Revision < p.missed.Load() {
-		return backend.Mark{}, false
+func (p *proxy) confirmEnds(ctx context.Context, ids []int64) (ended map[int64]bool, mark backend.Mark) {
+	if len(ids) == 0 || p.mark().Revision < p.missed.Load() {
+		return nil, mark
 	}
-	revision, err := p.etcd.Revision(ctx)
+	ttls, revision, err := p.etcd.GrantedTTLs(ctx, ids)
 	if err != nil {
-		return backend.Mark{}, false
+		return nil, mark
 	}
 	ctx, cancel := context.WithTimeout(ctx, deletionsLimit)
 	defer cancel()
-	mark, err := p.awaitRevision(ctx, revision)
-	if err != nil {
+	if mark, err = p.awaitRevision(ctx, revision); err != nil {
 		p.missed.Store(revision)
+		return nil, mark
 	}
-	return mark, err == nil
+	ended = map[int64]bool{}
+	for i, id := range ids {
+		ended[id] = ttls[i] == 0
+	}
+	return ended, mark
 }

@@ -55,7 +55,7 @@ func (lc *leaseCopier) copyLeases(ctx context.Context, thorough bool) (count int
 	}
 	for some := range slices.Chunk(unsure, leasesInEntry) {
 		asking, cancel := context.WithTimeout(ctx, lookLimit)
-		ttls, err := lc.etcd.GrantedTTLs(asking, some)
+		ttls, _, err := lc.etcd.GrantedTTLs(asking, some)
 		if cancel(); err == nil {
 			err = lc.storeLeases(ctx, own, some, ttls)
 		}

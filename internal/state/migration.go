@@ -47,6 +47,7 @@ type Migration struct {
 	// Cuts counts the cuts that have begun. All have failed, but for the last in Cutting and Migrated.
 	Cuts uint32
 	// Revision is etcd's last, in Migrated. In Diverged it is the mirror's, or 0 if the first copy had not ended.
+	// Before either, it is etcd's origin as of the last snapshot of its keys, or 0 if that is not known: its revision less the index of its log.
 	Revision int64
 }
 

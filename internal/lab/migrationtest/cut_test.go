@@ -46,6 +46,8 @@ type trap struct {
 	caught, ended chan struct{}
 	released      context.Context
 	release       func()
+	// reply, if there is one, is sent in place of etcd's.
+	reply proto.Message
 }
 
 func newInterceptedMove(t *testing.T, size int) (*move, *interceptor) {
@@ -65,10 +67,12 @@ func (m *move) intercept(size int) *interceptor {
 	return between
 }
 
-func (i *interceptor) hold(matches func(string, []byte) bool) *trap {
+func (i *interceptor) hold(matches func(string, []byte) bool) *trap { return i.answer(matches, nil) }
+
+func (i *interceptor) answer(matches func(string, []byte) bool, reply proto.Message) *trap {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	t := &trap{matches: matches, caught: make(chan struct{}), ended: make(chan struct{})}
+	t := &trap{matches: matches, reply: reply, caught: make(chan struct{}), ended: make(chan struct{})}
 	t.released, t.release = context.WithCancel(i.life)
 	i.traps = append(i.traps, t)
 	return t
@@ -96,7 +100,9 @@ func (i *interceptor) pass(_ any, caller grpc.ServerStream) error {
 	if t := i.spring(method, request.ProtoReflect().GetUnknown()); t != nil {
 		close(t.caught)
 		defer close(t.ended)
-		<-t.released.Done()
+		if <-t.released.Done(); t.reply != nil {
+			return caller.SendMsg(t.reply)
+		}
 		ctx = i.life
 	}
 	etcd, err := i.etcd.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, method)

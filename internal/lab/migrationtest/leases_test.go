@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -61,6 +63,58 @@ func TestARevokedLeaseIsNotRenewedThoughEtcdsLeaderIsSlowToApply(t *testing.T) {
 	lease, err = ours.Grant(m.ctx, 1000)
 	m.check(err)
 	m.ok(ours.Revoke(m.ctx, lease.ID))
+}
+
+// The replies are those that etcd gives when its leader has restarted, and answers before it has replayed its log.
+//
+// Promises: move-2, lease-2.
+func TestAFormerLeaderOfEtcdIsNotBelievedThatALeaseHasEnded(t *testing.T) {
+	m, between := newInterceptedMove(t, 1)
+	ours := m.client(m.ours)
+	lease, err := ours.Grant(m.ctx, 1000)
+	m.check(err)
+	id, header := int64(lease.ID), &pb.ResponseHeader{Revision: 1}
+
+	question := between.answer(func(method string, request []byte) bool {
+		var asked pb.LeaseTimeToLiveRequest
+		return method == pb.Lease_LeaseTimeToLive_FullMethodName && proto.Unmarshal(request, &asked) == nil && asked.Keys
+	}, &pb.LeaseTimeToLiveResponse{Header: header, ID: id, TTL: -1})
+	var asking errgroup.Group
+	asking.Go(func() error {
+		left, err := ours.TimeToLive(m.ctx, lease.ID, clientv3.WithAttachedKeys())
+		if err == nil && left.TTL < 0 {
+			t.Error("TimeToLive called a live lease gone")
+		}
+		return err
+	})
+	m.await(question)
+	m.check(m.etcd.Node(0).Restart())
+	m.check(m.etcd.WaitHealthy(m.ctx))
+	question.release()
+	m.check(asking.Wait())
+
+	between.answer(isCall(pb.Lease_LeaseKeepAlive_FullMethodName), &pb.LeaseKeepAliveResponse{Header: header, ID: id}).release()
+	m.ok(ours.KeepAliveOnce(m.ctx, lease.ID))
+}
+
+// Promises: move-2, lease-2.
+func TestALeaseThatEtcdHasYetToRevokeIsNotCalledGone(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	m.follow(1)
+	old := m.client(m.etcd)
+	lease, err := old.Grant(m.ctx, 5)
+	m.check(err)
+	m.ok(pb.NewMaintenanceClient(m.etcd.Node(0).Conn()).Alarm(m.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_CORRUPT}))
+	m.eventually(func() error {
+		if left, err := old.TimeToLive(m.ctx, lease.ID); err != nil || left.TTL >= 0 {
+			return errors.Join(errors.New("the lease is not overdue"), err)
+		}
+		return nil
+	})
+	left, err := m.client(m.ours).TimeToLive(m.ctx, lease.ID)
+	if m.check(err); left.TTL < 0 {
+		t.Errorf("the TTL is %d, though etcd's next leader would start the lease afresh", left.TTL)
+	}
 }
 
 // No replica takes part, so this shows whose fault such an end is.

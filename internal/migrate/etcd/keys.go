@@ -70,11 +70,17 @@ func (c *Cluster) Revision(ctx context.Context) (revision int64, _ error) {
 
 // revisionAt also sees to it that the member has applied that revision.
 func (c *Cluster) revisionAt(ctx context.Context, m *member) (int64, error) {
+	header, err := c.readAt(ctx, m)
+	return header.GetRevision(), err
+}
+
+// readAt returns the header of a linearizable read.
+func (c *Cluster) readAt(ctx context.Context, m *member) (*pb.ResponseHeader, error) {
 	reply, err := pb.NewKVClient(m).Range(ctx, &pb.RangeRequest{Key: anyKey, CountOnly: true})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return reply.Header.GetRevision(), c.accept(reply.Header.GetClusterId())
+	return reply.Header, c.accept(reply.Header.GetClusterId())
 }
 
 // FloorBetween returns the oldest revision from low to high that can be read, or high. No call names it, so it is searched for.

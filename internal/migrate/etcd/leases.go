@@ -39,14 +39,48 @@ func (c *Cluster) Leases(ctx context.Context) (ids []int64, _ error) {
 	return ids, err
 }
 
-// GrantedTTLs returns the TTL that each lease was granted, or 0 if it has ended.
-func (c *Cluster) GrantedTTLs(ctx context.Context, ids []int64) ([]int64, error) {
-	ttls := make([]int64, len(ids))
-	return ttls, askEach(ctx, len(ids), func(ctx context.Context, i int) error {
-		reply, err := Call[*pb.LeaseTimeToLiveResponse](ctx, c, &pb.LeaseTimeToLiveRequest{ID: ids[i]})
-		ttls[i] = reply.GrantedTTL
+// TimeToLive gives a negative TTL only for a lease that has ended, and then a revision that has the deletions of its keys.
+func (c *Cluster) TimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (reply *pb.LeaseTimeToLiveResponse, _ error) {
+	header, err := c.askLeader(ctx, func(ctx context.Context, leases pb.LeaseClient) (err error) {
+		reply, err = leases.LeaseTimeToLive(ctx, request)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Header = header; reply.GrantedTTL > 0 { // one that is overdue starts afresh if etcd's leader fails before it has revoked it
+		reply.TTL = max(reply.TTL, 0)
+	}
+	return reply, nil
+}
+
+// GrantedTTLs returns the TTL that each lease was granted, or 0 if it has ended, and a revision that has the deletions of those.
+func (c *Cluster) GrantedTTLs(ctx context.Context, ids []int64) (ttls []int64, revision int64, _ error) {
+	ttls = make([]int64, len(ids))
+	header, err := c.askLeader(ctx, func(ctx context.Context, leases pb.LeaseClient) error {
+		return askEach(ctx, len(ids), func(ctx context.Context, i int) error {
+			reply, err := leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: ids[i]})
+			ttls[i] = reply.GetGrantedTTL()
+			return err
+		})
+	})
+	return ttls, header.GetRevision(), err
+}
+
+// askLeader repeats questions about leases until they lie between two linearizable reads of one term, and returns the header of the last.
+// etcd answers them from the memory of whichever member it takes for its leader, though that may be deposed, or still replaying its log.
+func (c *Cluster) askLeader(ctx context.Context, ask func(context.Context, pb.LeaseClient) error) (last *pb.ResponseHeader, _ error) {
+	err := c.use(ctx, func(ctx context.Context, m *member) (err error) {
+		for before := (*pb.ResponseHeader)(nil); ; before = last {
+			if last, err = c.readAt(ctx, m); err != nil || before != nil && before.RaftTerm == last.GetRaftTerm() {
+				return err
+			}
+			if err := ask(ctx, pb.NewLeaseClient(m)); err != nil {
+				return err
+			}
+		}
+	})
+	return last, err
 }
 
 // Renew sends keep-alives, and returns the TTL that answers each.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -29,6 +30,26 @@ func ReadEtcd(ctx context.Context, path string, read func(EtcdSnapshot) error) e
 
 // Floor returns the revision of the last compaction.
 func (s EtcdSnapshot) Floor() int64 { return s.file.floor() }
+
+// Origin returns the revision less the index of etcd's log. An entry makes one revision at most, so only a restore raises it: that begins a new log.
+func (s EtcdSnapshot) Origin() int64 {
+	revision := max(s.Floor(), 1)
+	if last, _ := s.file.tx.Bucket([]byte("key")).Cursor().Last(); len(last) >= etcdRevisionBytes {
+		revision = max(revision, int64(binary.BigEndian.Uint64(last)))
+	}
+	return revision - int64(s.file.number("meta", "consistent_index"))
+}
+
+// BumpedPast reports whether a restore has raised etcd's revision to one above this. Its mark outlasts compactions.
+func (s EtcdSnapshot) BumpedPast(revision int64) bool {
+	cursor := s.file.tx.Bucket([]byte("key")).Cursor()
+	for at, change := cursor.Seek(revisionKey(revision+1, 0)); at != nil; at, change = cursor.Next() {
+		if len(change) == 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // HasPut reports whether the change at a position is a put, and has not been compacted away.
 func (s EtcdSnapshot) HasPut(p state.Position) bool {

@@ -30,3 +30,5 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | fixed |
 | [priority-returns-the-lead-to-a-voter-without-etcd](priority-returns-the-lead-to-a-voter-without-etcd.md) | `--leader-priority` kept returning the lead to a voter that could not reach etcd | fixed |
 | [unheard-member-lifts-the-fence](unheard-member-lifts-the-fence.md) | A member of etcd 3.5 that was down for the cut lifted the fence | fixed |
+| [restore-that-looks-like-a-deletion](restore-that-looks-like-a-deletion.md) | A restore of etcd passed for a deletion and a compaction | fixed, but for a limit |
+| [live-lease-is-called-gone](live-lease-is-called-gone.md) | Before the cut, a live lease was called gone | fixed |
