@@ -3,15 +3,12 @@
 package scenarios
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestVoterWhoseVolumeIsNotMountedFoundsNoEmptyStore(t *testing.T) {
@@ -44,16 +41,7 @@ func TestFirstBootstrapFollowsAStartWithoutTheVolume(t *testing.T) {
 	s.must(os.Remove(n.DataDir))
 	s.must(os.Rename(n.DataDir+".volume", n.DataDir))
 	s.run(s.Nodes()...)
-	var fault error
-	s.eventually("the cluster starts, or says why not", func() error {
-		if page, _ := n.Get(t.Context(), "/readyz"); strings.Contains(string(page), "was on another volume") {
-			fault = fmt.Errorf("no store ever existed, but %s says %s", n.Name, page)
-			return nil
-		}
-		_, err := s.tryGet(n, "k", false)
-		return err
-	})
-	knownbug.Fails(t, fault)
+	s.put(n, "saved", "yes")
 }
 
 // unmountVolume kills a node, and moves its data directory aside.

@@ -31,8 +31,10 @@ type Counter struct {
 	places []*place
 	// nowhere says why there are no places.
 	nowhere error
-	// formerVolume is set by NoteVolume.
-	formerVolume string
+	// allDirs are the directories that are places, or that an earlier start may have chosen.
+	allDirs []string
+	// These are set by NoteVolume. The replica's files that are not counters are named after replica.
+	dataDir, replica, formerVolume string
 
 	mu    sync.Mutex
 	key   proof.Key // zero unless a file is being written
@@ -46,7 +48,7 @@ func Open(dir, logDir string) (*Counter, error) {
 }
 
 func (m machine) open(dir, logDir string) (*Counter, error) {
-	c := &Counter{boot: m.boot}
+	c := &Counter{boot: m.boot, allDirs: m.dirs()}
 	if dir == "" {
 		c.places, c.nowhere = m.defaultPlaces(logDir)
 		return c, nil
@@ -55,6 +57,7 @@ func (m machine) open(dir, logDir string) (*Counter, error) {
 		return nil, err
 	}
 	c.places = []*place{{dir: ownDir(dir), lasting: true}}
+	c.allDirs = append(c.allDirs, ownDir(dir))
 	return c, claim(ownDir(dir))
 }
 
@@ -85,6 +88,9 @@ func (c *Counter) Write(key proof.Key, value uint64) error {
 	defer c.mu.Unlock()
 	first := key != c.key
 	c.key, c.value = key, value
+	if first {
+		c.writeVolume()
+	}
 	err, kept := c.nowhere, false
 	for _, p := range c.places {
 		if first {

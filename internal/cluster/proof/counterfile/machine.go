@@ -63,17 +63,32 @@ func (m machine) defaultPlaces(logDir string) ([]*place, error) {
 	return nil, errors.New(strings.Join(reasons, "; "))
 }
 
+// dirs returns every directory that defaultPlaces may choose, the best first.
+func (m machine) dirs() (dirs []string) {
+	for _, parent := range slices.Concat([]string{m.runtimeDir}, slices.Concat(m.shared...)) {
+		if parent != "" {
+			dirs = append(dirs, ownDir(parent))
+		}
+	}
+	return dirs
+}
+
 // ownDir names this user's directory in one that others may share.
 func ownDir(parent string) string {
 	return filepath.Join(parent, fmt.Sprintf("swapline-%d", os.Geteuid()))
 }
 
-// claim makes a directory if need be, and checks that only this user can change
-// what is in it. A planted counter could pass a reverted disk, or have a sound one set aside.
+// claim makes a directory if need be, and checks it.
 func claim(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	return checkOwn(dir)
+}
+
+// checkOwn checks that only this user can change what is in a directory.
+// A planted counter could pass a reverted disk, or have a sound one set aside.
+func checkOwn(dir string) error {
 	info, err := os.Lstat(dir)
 	switch {
 	case err != nil:

@@ -7,24 +7,47 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 const volumeSuffix = ".volume"
 
-// NoteVolume notes which volume has a replica's data directory. While the directory is unused, an earlier
-// note of another volume stays, and FormerVolume returns it. It must be called before the replica starts.
+// NoteVolume has the counter note which volume has a replica's data directory. An unused directory gets its note with its
+// first counter. Until then FormerVolume returns any note of another volume. It must be called before the replica starts.
 func (c *Counter) NoteVolume(name, dataDir string, unused bool) {
 	dataDir, err := filepath.Abs(dataDir)
 	if err != nil {
 		return
 	}
-	file, volume := fmt.Sprintf("%x%s", sha256.Sum256([]byte(name+"="+dataDir)), volumeSuffix), fmt.Sprintln(device(dataDir))
-	for _, p := range c.places {
-		path := filepath.Join(p.dir, file)
-		if noted, _ := os.ReadFile(path); unused && len(noted) > 0 && string(noted) != volume {
+	c.dataDir, c.replica = dataDir, fmt.Sprintf("%x", sha256.Sum256([]byte(name+"="+dataDir)))
+	if !unused {
+		c.writeVolume()
+		return
+	}
+	for _, dir := range c.allDirs { // the choice of places depends on what is mounted
+		path := filepath.Join(dir, c.replica+volumeSuffix)
+		if checkOwn(dir) != nil {
+			continue
+		}
+		if noted, _ := os.ReadFile(path); len(noted) > 0 && string(noted) != c.volume() {
 			c.formerVolume = path
-		} else {
-			_ = os.WriteFile(path, []byte(volume), 0o600) // the counter reports a place that fails
+		}
+	}
+}
+
+func (c *Counter) volume() string { return fmt.Sprintln(device(c.dataDir)) }
+
+// writeVolume replaces all of the replica's notes.
+func (c *Counter) writeVolume() {
+	if c.dataDir == "" {
+		return
+	}
+	for _, dir := range c.allDirs {
+		path := filepath.Join(dir, c.replica+volumeSuffix)
+		if slices.ContainsFunc(c.places, func(p *place) bool { return p.dir == dir }) {
+			_ = os.WriteFile(path, []byte(c.volume()), 0o600) // the counter reports a place that fails
+		} else if checkOwn(dir) == nil {
+			_ = os.Remove(path) // there is usually none
 		}
 	}
 }
