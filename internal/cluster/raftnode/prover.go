@@ -59,14 +59,14 @@ func (p *prover) voidSpentOrder() error {
 }
 
 // start compares the log with its counter. A new member is one that drew its ID in this run.
-// The third release keeps no counter, so none proves a disk on which that release may have run since.
+// The third release keeps no counter, so one proves a disk only if that release has not run on it since.
 func (p *prover) start(newMember bool) error {
 	n := p.node
 	p.key = proof.Key{Cluster: n.Store.Identity().Cluster, Member: n.id}
 	switch copied, logged := n.Counter.Read(p.key), n.Store.Log.Counter(); {
 	case copied.Exposes(logged):
 		return &store.Doubt{Reason: fmt.Sprintf("the log has been synced %d times, but the counter off its volume says %d: the disk was rolled back", logged, copied.Value)}
-	case newMember || copied.Proves(logged) && n.Store.Version() >= compat.Fourth:
+	case newMember || copied.Proves(logged) && (n.Store.Version() >= compat.Fourth || n.Counter.Guarded(p.key)):
 		p.confirmed = true
 		p.proven.Store(true)
 		p.count()
@@ -85,6 +85,7 @@ func (p *prover) count() {
 			_ = n.Counter.Write(key, 1) // the next write reports a place that fails
 		}
 	})
+	n.Counter.Guard(p.key, n.Store.Version() == compat.Third)
 	err := n.Counter.Write(p.key, n.Store.Log.Counter())
 	if known := p.uncounted.Swap(err != nil); err != nil && !known {
 		n.Logger.Warn("cannot keep a counter off the data's volume, so each restart counts as a reboot: set --counter-dir", "error", err)

@@ -16,7 +16,6 @@ func TestUpgradedVoterThatMissedAMoveFindsAnOldBuild(t *testing.T) {
 	m.put(moved, "saved", "yes")
 	third.Kill()
 	m.run(away)
-	m.resume(away) // at this version, no counter proves its disk
 	m.expect("saved", "yes", away)
 	m.allServe(away, moved)
 }

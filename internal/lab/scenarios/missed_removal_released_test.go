@@ -18,6 +18,5 @@ func TestVoterThatMissedARemovalResumesWithAnOldBuild(t *testing.T) {
 	stopped.Kill()
 
 	m.run(absent)
-	m.resume(absent) // at this version, no counter proves its disk
 	m.expect("saved", "yes", absent, peer)
 }

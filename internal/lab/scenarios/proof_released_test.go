@@ -3,10 +3,13 @@
 package scenarios
 
 import (
+	"errors"
+	"path/filepath"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
@@ -63,6 +66,32 @@ func TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite(t *testing.T)
 	m.serveNothing(reverted, behind)
 	m.run(witness)
 	m.expect("saved", "on two disks", m.Nodes()...)
+}
+
+// Promises: write-4.
+func TestAnyThreeOfFiveKilledVotersResumeWhileTheThirdVersionIsHeld(t *testing.T) {
+	m := startReleased(t, 5)
+	for _, n := range m.Nodes() {
+		m.must(n.Terminate(m.within(patience)))
+		m.builds.Store(n.Index, m.current)
+		m.startWith(n, holdThird)
+		m.awaitLatestLog(n, "this disk is proven")
+	}
+	m.put(m.Node(0), "saved", "yes")
+	trio := m.Nodes()[:3]
+	for _, n := range trio {
+		m.eventually(n.Name+" keeps a counter", func() error {
+			if counters, _ := filepath.Glob(cluster.RuntimeDir(n.DataDir) + "/*/*.counter"); len(counters) == 0 {
+				return errors.New("there is none")
+			}
+			return nil
+		})
+	}
+	m.KillAll()
+	for _, n := range trio {
+		m.startWith(n, holdThird)
+	}
+	m.expect("saved", "yes", trio...)
 }
 
 // It cannot say that it has restarted, and its release elects with any majority.

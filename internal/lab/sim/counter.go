@@ -84,5 +84,10 @@ func (c counterOf) Erase(key proof.Key) {
 	}
 }
 
+// Guard has nothing to do, as every simulated process keeps its counter.
+func (counterOf) Guard(proof.Key, bool) {}
+
+func (counterOf) Guarded(proof.Key) bool { return true }
+
 // FormerVolume finds none, as a simulated machine has one volume.
 func (counterOf) FormerVolume() string { return "" }

@@ -112,8 +112,12 @@ func RequireEmpty(dataDir string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	allowed := []string{datadir.RestoringName, lockName, datadir.KeptName, "lost+found"}
+	if datadir.Tripwire(dataDir) != "" {
+		allowed = append(allowed, datadir.EtcdName)
+	}
 	for _, e := range entries {
-		if !slices.Contains([]string{datadir.RestoringName, lockName, datadir.KeptName, "lost+found"}, e.Name()) {
+		if !slices.Contains(allowed, e.Name()) {
 			return fmt.Errorf("%s is not empty: move it aside, or give another --data-dir", dataDir)
 		}
 	}

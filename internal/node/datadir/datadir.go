@@ -8,6 +8,7 @@
 //	kept/                   what only an operator may delete
 //	concede                 an operator's word that this voter's side of a dispute is the wrong one
 //	resume                  for a moment, an operator's word that a bare majority may go on
+//	member                  at cluster version 3, a link that shows a run of the third release
 //	restoring/              a restore, until one rename makes it replica/
 //	next/                   for a moment, the disk that will replace replica/
 //

@@ -157,7 +157,7 @@ func eraseFrom(dir string, ours func(name string) bool) error {
 	return nil // a mount point stays, and is empty
 }
 
-// isDir is false for a link, which Swapline never makes.
+// isDir is false for a link, which no disk is or has.
 func isDir(path string) bool {
 	info, err := vfs.Lstat(path)
 	return err == nil && info.IsDir()

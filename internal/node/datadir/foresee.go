@@ -15,8 +15,11 @@ import (
 
 // refuseEtcd fails for a directory that etcd has used. Its log may be elsewhere.
 func refuseEtcd(path string) error {
+	if Tripwire(path) != "" {
+		return nil
+	}
 	for _, part := range []string{"wal", "snap"} {
-		if _, err := vfs.Lstat(filepath.Join(path, "member", part)); err == nil {
+		if _, err := vfs.Lstat(filepath.Join(path, EtcdName, part)); err == nil {
 			return fmt.Errorf("%s is an etcd data directory: save a snapshot of it, and import that into a new directory with `swapline snapshot restore`", path)
 		}
 	}

@@ -20,6 +20,7 @@
 | [replica-ahead-of-its-upstream-mixes-histories](replica-ahead-of-its-upstream-mixes-histories.md) | A read replica that was ahead of its upstream could be fed another history | fixed |
 | [restore-goes-by-slow-clocks](restore-goes-by-slow-clocks.md) | A restore went by slow clocks, though one founder had the right time | fixed |
 | [resume-outlasts-its-election](resume-outlasts-its-election.md) | One `swapline resume` covered a second reboot | fixed |
+| [restart-counts-as-a-reboot-at-version-3](restart-counts-as-a-reboot-at-version-3.md) | At cluster version 3, a plain restart counted as a reboot | fixed |
 | [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open in part |
 | [reverted-first-voter-outgrows-its-peers](reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered | replaced |
 | [reverted-first-voter-serves-alone](reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called | fixed |

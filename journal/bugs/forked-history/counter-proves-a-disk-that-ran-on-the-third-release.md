@@ -8,9 +8,9 @@
 
 **Cause.** That release keeps no counter, so the counter was still level with the picture.
 
-**Fix.** Below cluster version 4, a counter can expose a disk but proves none. From version 4 on, that release cannot open the disk.
+**Fix.** Below cluster version 4, a counter proves a disk only if [a tripwire](restart-counts-as-a-reboot-at-version-3.md) shows that the release has not run. From version 4 on, that release cannot open the disk.
 
-**Cost.** Until the version rises, every restart counts as a reboot, so a bare majority waits. Two older tests restart an upgraded voter into a bare majority, which it cannot tell from this loss, so they now run `swapline resume`.
+**A first fix** let no counter prove a disk below version 4, which made a bare majority wait after any restart. Two older tests then had to run `swapline resume`.
 One of them showed that a voter which has missed a removal saw no majority, and so no wait to explain or end. It now also asks peers that are ahead for their membership.
 
 **Tests.** `TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite` (lab/scenarios).

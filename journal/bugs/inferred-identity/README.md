@@ -25,8 +25,10 @@
 | [restore-founds-one-cluster-per-voter](restore-founds-one-cluster-per-voter.md) | Restored voters each founded a cluster of their own | fixed |
 | [restored-founder-leaves-older-builds-behind](restored-founder-leaves-older-builds-behind.md) | A restored founder founded a cluster that older builds could not join | fixed |
 | [silent-peer-url](silent-peer-url.md) | A wiped founder with a silent peer URL founded a second cluster | fixed |
+| [start-before-the-mount-blocks-the-bootstrap](start-before-the-mount-blocks-the-bootstrap.md) | A start before the volume was mounted blocked the first bootstrap | fixed |
 | [switch-doubts-a-copied-standby](switch-doubts-a-copied-standby.md) | A switch made a standby that began as a copy give up its disks | fixed |
 | [two-reused-addresses-join-another-store](two-reused-addresses-join-another-store.md) | Empty disks joined a store that had lost two of their addresses | fixed |
+| [unmounted-volume-hides-its-note](unmounted-volume-hides-its-note.md) | An unmounted volume hid its own note | fixed |
 | [unmounted-volumes-found-an-empty-store](unmounted-volumes-found-an-empty-store.md) | Voters whose volumes were not mounted founded an empty store | open in part |
 | [voters-restored-alone-found-a-cluster-each](voters-restored-alone-found-a-cluster-each.md) | Voters that were each restored alone founded a cluster each | fixed |
 | [wiped-deciding-founder-founds-twice](wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice | fixed |

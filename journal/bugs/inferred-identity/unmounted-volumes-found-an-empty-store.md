@@ -8,7 +8,7 @@
 
 **Cause.** Only the data directory knew of the store, though the counter's directory outlasts the volume.
 
-**Fix.** Each start notes beside the counter which device has the data directory. An empty directory on another device founds nothing by itself, and says why. It still joins a cluster, and can be restored, accepted or given to `swapline init`.
+**Fix.** A note beside the counter says which device has a data directory that is in use. An empty directory on another device founds nothing by itself, and says why. It still joins a cluster, and can be restored, accepted or given to `swapline init`.
 
 **Cost.** One small file. To start afresh on a new volume, an operator deletes it.
 

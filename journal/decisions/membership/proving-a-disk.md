@@ -65,6 +65,6 @@ The command took that for consent and reported success. Now the voter passes ove
 ## What is left
 
 - Several disks that are reverted and lose their counters, or a sole voter's, are the same byte for byte as those of a run without the write. `--counter-dir` is the outside defence.
-- A counter knows only the runs that wrote it. A volume that runs elsewhere, and is then reverted to just where it left, passes. [None proves a disk](../../bugs/forked-history/counter-proves-a-disk-that-ran-on-the-third-release.md) on which the third release can run.
+- A counter knows only the runs that wrote it. A volume that runs elsewhere, and is then reverted to just where it left, passes. A run of the third release [trips a wire](../../bugs/forked-history/restart-counts-as-a-reboot-at-version-3.md).
 - A voter of the third release cannot say that it has restarted, and counts as proven. Otherwise stopping one of three for its upgrade would stop the cluster.
   For such a candidate, an unproven voter applies the rule from the logs that its peers name when they stand.

@@ -31,14 +31,16 @@ type Counter struct {
 	places []*place
 	// nowhere says why there are no places.
 	nowhere error
-	// allDirs are the directories that are places, or that an earlier start may have chosen.
-	allDirs []string
+	// defaultDirs are the directories that a start may choose by itself. Among them is runtimeDir, if there is one.
+	defaultDirs []string
+	runtimeDir  string
 	// These are set by NoteVolume. The replica's files that are not counters are named after replica.
 	dataDir, replica, formerVolume string
 
 	mu    sync.Mutex
 	key   proof.Key // zero unless a file is being written
 	value uint64
+	guard guard
 }
 
 // Open chooses where to keep the counter of the log in logDir: in dir, or if that is
@@ -48,7 +50,7 @@ func Open(dir, logDir string) (*Counter, error) {
 }
 
 func (m machine) open(dir, logDir string) (*Counter, error) {
-	c := &Counter{boot: m.boot, allDirs: m.dirs()}
+	c := &Counter{boot: m.boot, defaultDirs: m.dirs(), runtimeDir: ownDir(m.runtimeDir)}
 	if dir == "" {
 		c.places, c.nowhere = m.defaultPlaces(logDir)
 		return c, nil
@@ -57,7 +59,6 @@ func (m machine) open(dir, logDir string) (*Counter, error) {
 		return nil, err
 	}
 	c.places = []*place{{dir: ownDir(dir), lasting: true}}
-	c.allDirs = append(c.allDirs, ownDir(dir))
 	return c, claim(ownDir(dir))
 }
 
@@ -129,6 +130,7 @@ func (c *Counter) refresh() {
 	if c.key == (proof.Key{}) {
 		return
 	}
+	c.renewGuard()
 	for _, p := range c.places {
 		if p.intact(c.key) {
 			p.check(c.key, record{c.value, c.boot}.writeTo(p.file.File))

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // machine is what the choice of places depends on.
@@ -121,7 +123,7 @@ func sweep(dir, spared string) {
 	}
 	var files []fs.FileInfo
 	for _, e := range entries {
-		if info, err := e.Info(); err == nil && (strings.HasSuffix(e.Name(), suffix) || strings.HasSuffix(e.Name(), volumeSuffix)) {
+		if info, err := e.Info(); err == nil && slices.Contains([]string{suffix, volumeSuffix, datadir.TripwireSuffix}, filepath.Ext(e.Name())) {
 			files = append(files, info)
 		}
 	}

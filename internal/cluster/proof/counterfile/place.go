@@ -21,8 +21,10 @@ type place struct {
 	err  error // why there is no file
 }
 
-func (p *place) path(key proof.Key) string {
-	return filepath.Join(p.dir, fmt.Sprintf("%x-%x%s", key.Cluster, key.Member, suffix))
+func (p *place) path(key proof.Key) string { return filepath.Join(p.dir, fileName(key, suffix)) }
+
+func fileName(key proof.Key, suffix string) string {
+	return fmt.Sprintf("%x-%x%s", key.Cluster, key.Member, suffix)
 }
 
 // read opens the file for writing too, since one that cannot be written has missed writes.

@@ -24,7 +24,7 @@ func (c *Counter) NoteVolume(name, dataDir string, unused bool) {
 		c.writeVolume()
 		return
 	}
-	for _, dir := range c.allDirs { // the choice of places depends on what is mounted
+	for _, dir := range c.allDirs() { // the choice of places depends on what is mounted
 		path := filepath.Join(dir, c.replica+volumeSuffix)
 		if checkOwn(dir) != nil {
 			continue
@@ -35,6 +35,17 @@ func (c *Counter) NoteVolume(name, dataDir string, unused bool) {
 	}
 }
 
+// allDirs returns the directories that are places, or that an earlier start may have chosen.
+func (c *Counter) allDirs() []string {
+	dirs := slices.Clone(c.defaultDirs)
+	for _, p := range c.places {
+		if p.lasting {
+			dirs = append(dirs, p.dir)
+		}
+	}
+	return dirs
+}
+
 func (c *Counter) volume() string { return fmt.Sprintln(device(c.dataDir)) }
 
 // writeVolume replaces all of the replica's notes.
@@ -42,7 +53,7 @@ func (c *Counter) writeVolume() {
 	if c.dataDir == "" {
 		return
 	}
-	for _, dir := range c.allDirs {
+	for _, dir := range c.allDirs() {
 		path := filepath.Join(dir, c.replica+volumeSuffix)
 		if slices.ContainsFunc(c.places, func(p *place) bool { return p.dir == dir }) {
 			_ = os.WriteFile(path, []byte(c.volume()), 0o600) // the counter reports a place that fails

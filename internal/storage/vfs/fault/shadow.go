@@ -83,6 +83,9 @@ func (s shadow) saveNames(dir string) error {
 
 func linkAll(entries []fs.DirEntry, dir, names string) error {
 	for _, entry := range entries {
+		if entry.Type() == fs.ModeSymlink { // nothing rests on a link, so a power cut may take it
+			continue
+		}
 		from, to := filepath.Join(dir, entry.Name()), filepath.Join(names, entry.Name())
 		id, err := pathID(from)
 		switch {

@@ -1,0 +1,29 @@
+# At cluster version 3, a plain restart counted as a reboot
+
+**Status:** fixed.
+
+**Found by** a model-run test of [an earlier fix](counter-proves-a-disk-that-ran-on-the-third-release.md), which had caused it.
+
+**How it showed.** Five voters with the version held at 3 were killed, and three did not resume. That broke write-4 and disk-17.
+
+**Cause.** No counter proved a disk that 9055fe2 could open.
+
+**Why peers cannot help.** Take a voter that is killed and restarted beside one that was down. In another run it goes back to 9055fe2 in between, saves a write with the third voter, and is reverted.
+The two volumes are the same in both runs. The first must go on and the second must wait, so the old release has to leave a trace off the volume.
+
+| Idea | Verdict |
+|---|---|
+| Close the disk to 9055fe2 until a clean stop | There would be no way back from a build that crashes |
+| Distrust the counter only after a clean stop | A picture of a killed voter still loses the write |
+| Make `lock` a link, whose target the release creates | It would not start once a reboot had taken the target's directory |
+| **Make `member` a link to a link** | Chosen. The release looks there for etcd's files, and ignores any error |
+
+**Fix.** At version 3, `member` in the data directory leads to a dangling link in the runtime directory, whose time of access is zero. A look through it sets that time. The counter proves the disk only while it is zero.
+This build does not look through it, tries the link out when it makes it, and removes it at version 4.
+
+**Cost.** At version 3 a restart still counts as a reboot where no runtime directory notes reads, or if another program has followed the link since shortly before the stop. `--counter-dir` proves nothing after a reboot.
+
+**Left.** 9055fe2 leaves no trace from a container that has a `/run` of its own. If the former container is then started again on the reverted volume, that is a run on another machine.
+
+**Tests.** `TestAnyThreeOfFiveKilledVotersResumeWhileTheThirdVersionIsHeld`, `TestUpgradedVoterThatMissedAMoveFindsAnOldBuild` and `TestVoterThatMissedARemovalResumesWithAnOldBuild` (lab/scenarios), which run no `swapline resume`. `TestOnlyAnOldReleaseTripsTheGuard` (proof/counterfile).
+The picture in `TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite` includes the link.
