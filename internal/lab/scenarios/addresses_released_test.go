@@ -9,6 +9,7 @@ func TestUpgradedVoterThatMissedAMoveFindsAnOldBuild(t *testing.T) {
 	away, moved, third := m.Node(0), m.Node(1), m.Node(2)
 	m.roll(m.current, away)
 	m.lead(third)
+	m.awaitCounters(away)
 	away.Kill()
 	url := m.spareURL()
 	m.relist(moved, url)

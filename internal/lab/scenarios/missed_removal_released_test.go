@@ -11,6 +11,7 @@ func TestVoterThatMissedARemovalResumesWithAnOldBuild(t *testing.T) {
 	m.roll(m.current, absent)
 	m.lead(peer)
 	m.converged(m.Nodes()...)
+	m.awaitCounters(absent)
 	absent.Kill()
 	m.dropMember(peer, removed)
 	m.put(peer, "saved", "yes")

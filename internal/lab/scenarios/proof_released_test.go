@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -53,6 +54,7 @@ func TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite(t *testing.T)
 	m.roll(m.current, reverted, behind)
 	m.awaitLog(reverted, "this disk is proven")
 	m.awaitLog(behind, "this disk is proven")
+	m.awaitCounters(reverted, behind)
 	m.put(behind, "saved", "before the picture")
 	m.converged(m.Nodes()...)
 	m.must(behind.Terminate(m.within(patience)))
@@ -79,14 +81,7 @@ func TestAnyThreeOfFiveKilledVotersResumeWhileTheThirdVersionIsHeld(t *testing.T
 	}
 	m.put(m.Node(0), "saved", "yes")
 	trio := m.Nodes()[:3]
-	for _, n := range trio {
-		m.eventually(n.Name+" keeps a counter", func() error {
-			if counters, _ := filepath.Glob(cluster.RuntimeDir(n.DataDir) + "/*/*.counter"); len(counters) == 0 {
-				return errors.New("there is none")
-			}
-			return nil
-		})
-	}
+	m.awaitCounters(trio...)
 	m.KillAll()
 	for _, n := range trio {
 		m.startWith(n, holdThird)
@@ -101,4 +96,20 @@ func TestRevertedVoterThatStillRunsTheThirdReleaseLosesNoWrite(t *testing.T) {
 	m.must(disk.RollBack())
 	m.run(trio...)
 	knownbug.Fails(t, m.lossOf(trio[1], "saved", "on three disks"))
+}
+
+// awaitCounters waits for the first counters of voters that have come from the third release. One can be healthy a moment sooner.
+func (m *mixed) awaitCounters(voters ...*node) {
+	m.t.Helper()
+	for _, n := range voters {
+		m.eventually(n.Name+" keeps a counter", func() error {
+			counters, _ := filepath.Glob(cluster.RuntimeDir(n.DataDir) + "/*/*.counter")
+			for _, path := range counters {
+				if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+					return nil
+				}
+			}
+			return errors.New("there is none")
+		})
+	}
 }

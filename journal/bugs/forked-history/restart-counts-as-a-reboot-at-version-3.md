@@ -27,3 +27,4 @@ This build does not look through it, tries the link out when it makes it, and re
 
 **Tests.** `TestAnyThreeOfFiveKilledVotersResumeWhileTheThirdVersionIsHeld`, `TestUpgradedVoterThatMissedAMoveFindsAnOldBuild` and `TestVoterThatMissedARemovalResumesWithAnOldBuild` (lab/scenarios), which run no `swapline resume`. `TestOnlyAnOldReleaseTripsTheGuard` (proof/counterfile).
 The picture in `TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite` includes the link.
+The test of a missed move failed one run of nine, in which it killed the voter within 170 ms of its first link on this build, probably before it had a counter. These tests now wait for that counter.
