@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"testing"
 	"time"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestPeersLinkThoughEveryHandshakeIsSlow(t *testing.T) {
@@ -20,11 +18,8 @@ func TestPeersLinkThoughEveryHandshakeIsSlow(t *testing.T) {
 	server.Handle(Raft, func(ctx context.Context, _ *Conn) { <-ctx.Done() })
 	to, _ := serve(t, server, secure)
 	conn, err := client.Dial(t.Context(), to, Raft)
-	for tries := 1; err != nil && tries < 3; tries++ {
-		conn, err = client.Dial(t.Context(), to, Raft)
+	if err != nil {
+		t.Fatal(err)
 	}
-	if err == nil {
-		conn.Close()
-	}
-	knownbug.Fails(t, err)
+	conn.Close()
 }

@@ -37,8 +37,10 @@ const (
 
 // For network.go.
 const (
-	// handshakeLimit covers TLS and the hello: two round trips, on a busy machine.
+	// handshakeLimit is how long a dialler waits for the first answer: a certificate, or without TLS the hello.
 	handshakeLimit = 2 * time.Second
+	// slowHandshakeLimit covers TLS and the hello on a starved machine, where to start again would only add to the load.
+	slowHandshakeLimit = 10 * time.Second
 	// acceptPause is the wait after a failed accept, as when file descriptors run out.
 	acceptPause = 20 * time.Millisecond
 	// complaintGap keeps a peer that redials in vain from filling the log.

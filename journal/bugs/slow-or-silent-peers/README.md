@@ -27,3 +27,4 @@
 | [write-gives-up-beside-a-new-leader](write-gives-up-beside-a-new-leader.md) | A write was refused a second after a new leader had appeared | fixed |
 | [priority-returns-the-lead-to-a-blocked-voter](priority-returns-the-lead-to-a-blocked-voter.md) | A priority returned the lead to a voter that got no large packets | fixed |
 | [drain-is-safe-though-the-others-cannot-talk](drain-is-safe-though-the-others-cannot-talk.md) | `drain` called a stop safe though the other voters could not reach each other | fixed |
+| [slow-handshakes-never-end](slow-handshakes-never-end.md) | Peers on a starved machine dialled for ever | fixed |
