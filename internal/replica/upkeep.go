@@ -74,7 +74,8 @@ func (r *Replica) wireUpkeep() error {
 		Store: r.store, Peers: r.peers, Routes: r.routes, Leader: r.leader, Node: r.node, Timeout: write.Limit(c.ElectionTimeout), Show: r.reads.ShowIndex,
 	}
 	r.upgrade = &upkeep.Steering{
-		Upgrade: upkeep.NewUpgrade(r.forUpkeep(), func(ctx context.Context) status.Cluster { return r.surveyor.Members(ctx) }, c.HoldVersion),
+		Upgrade: upkeep.NewUpgrade(r.forUpkeep(), func(ctx context.Context) status.Cluster { return r.surveyor.Members(ctx) },
+			func(ctx context.Context) ([]status.Replica, error) { return r.surveyor.Standby(ctx) }, c.HoldVersion),
 		Current: func() error { return r.self.Current(read.Linearizable) },
 		Store:   r.store, MayAdminister: r.reads.MayAdminister, Commit: r.requests.CommitAndApply,
 	}

@@ -49,6 +49,21 @@ func (s *Surveyor) Members(ctx context.Context) status.Cluster {
 	return cluster
 }
 
+// Standby asks each registered replica of the standby. One that does not answer from within this cluster has only its name.
+func (s *Surveyor) Standby(ctx context.Context) (reports []status.Replica, _ error) {
+	view := s.Store.Backend.Pin()
+	regions, err := state.RegionsOf(view)
+	view.Release()
+	for _, a := range s.Peers.AskEach(ctx, regions.Standby.Replicas, peer.CallReport) {
+		var report status.Replica
+		if a.Err != nil || json.Unmarshal(a.Reply, &report) != nil {
+			report = status.Replica{Name: a.From.Name, Role: status.Unreachable}
+		}
+		reports = append(reports, report)
+	}
+	return reports, err
+}
+
 // All is Members with the read replicas.
 func (s *Surveyor) All(ctx context.Context) status.Cluster {
 	others := make(chan []status.Replica, 1)

@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// heldKey has the version that is held. So a backup that is restored at a later one holds nothing.
+// heldKey has the version that is held.
 var heldKey = []byte("held")
 
 // HoldVersion encodes the entry that keeps the cluster's version where it is, or lets it rise again.

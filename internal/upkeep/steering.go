@@ -36,7 +36,7 @@ func (s *Steering) Hold(ctx context.Context, c state.Credential) (compat.Version
 }
 
 // Finish ends any hold, raises the cluster's version to this build's, and returns that.
-// It changes nothing unless every member has this build.
+// It changes nothing unless every member and standby replica has this build.
 func (s *Steering) Finish(ctx context.Context, c state.Credential) (compat.Version, error) {
 	if err := s.authorize(ctx, c); err != nil {
 		return 0, err
@@ -50,6 +50,8 @@ func (s *Steering) Finish(ctx context.Context, c state.Credential) (compat.Versi
 			return 0, refusal.AsStatus(err)
 		} else if len(builds.Behind) > 0 {
 			return 0, status.Errorf(codes.FailedPrecondition, "swapline: the members %q do not answer with the new build: upgrade, start or remove them", builds.Behind)
+		} else if len(builds.StandbyBehind) > 0 {
+			return 0, status.Errorf(codes.FailedPrecondition, "swapline: the standby's replicas %q do not answer with the new build: upgrade or start them, or unregister any that are gone for good", builds.StandbyBehind)
 		}
 		commands = append(commands, state.RaiseVersion(compat.Newest))
 	}

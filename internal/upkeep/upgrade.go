@@ -13,19 +13,23 @@ import (
 	"github.com/swapline/swapline/internal/status"
 )
 
-// An Upgrade raises the cluster's version once every member's build has a newer one, unless an operator holds it.
+// An Upgrade raises the cluster's version once the build of every member and standby replica has a newer one, unless an operator holds it.
 type Upgrade struct {
 	replica Replica
 	survey  func(context.Context) status.Cluster
+	standby StandbySurvey
 	heldAt  compat.Version
 	// logged is the last reason given for which the version stays.
 	logged string
 }
 
+// A StandbySurvey asks each registered replica of the standby for its account of itself.
+type StandbySurvey func(context.Context) ([]status.Replica, error)
+
 // NewUpgrade takes a function that asks every member for its account of itself,
 // and the version at which this member's settings hold the cluster, or zero.
-func NewUpgrade(r Replica, survey func(context.Context) status.Cluster, heldAt compat.Version) *Upgrade {
-	u := &Upgrade{replica: r, survey: survey, heldAt: heldAt}
+func NewUpgrade(r Replica, survey func(context.Context) status.Cluster, standby StandbySurvey, heldAt compat.Version) *Upgrade {
+	u := &Upgrade{replica: r, survey: survey, standby: standby, heldAt: heldAt}
 	declare := metric.In(r.Metrics)
 	declare.GaugeFunc("swapline_cluster_version", "The cluster's version, as far as this replica knows.",
 		func() float64 { return float64(r.Store.Version()) })
@@ -53,6 +57,9 @@ type Builds struct {
 	Common compat.Version
 	// Behind names those that lack this build's, or did not answer.
 	Behind []string
+	// StandbyBehind is the same for the standby. After a forced promotion those may still be voters
+	// of the old primary, which cannot hear of a successor whose version they lack.
+	StandbyBehind []string
 	// Held is set if any of them holds the version.
 	Held bool
 }
@@ -63,6 +70,15 @@ func (u *Upgrade) Builds(ctx context.Context) (b Builds, err error) {
 	members, _, err := u.replica.Store.Members() // after the survey, so that a member who joined meanwhile holds it back
 	b.Common, b.Behind = commonVersion(members, reports)
 	b.Held = slices.ContainsFunc(reports, func(r status.Replica) bool { return r.Hold != "" })
+	if err != nil {
+		return b, err
+	}
+	standby, err := u.standby(ctx)
+	for _, r := range standby {
+		if r.NewestClusterVersion < compat.Newest {
+			b.StandbyBehind = append(b.StandbyBehind, r.Name)
+		}
+	}
 	return b, err
 }
 
@@ -83,6 +99,8 @@ func (u *Upgrade) Tend(ctx context.Context) error {
 		u.explain("the cluster's version stays until these members answer with the new build, or are removed", "version", now, "members", strings.Join(builds.Behind, ","))
 	case builds.Held:
 		u.explain("every member has the new build, and the cluster's version is held until `swapline upgrade finish`", "version", now)
+	case len(builds.StandbyBehind) > 0:
+		u.explain("the cluster's version stays until these replicas of the standby answer with the new build, or are no longer registered", "version", now, "replicas", strings.Join(builds.StandbyBehind, ","))
 	default:
 		return r.Propose(ctx, state.RaiseVersion(builds.Common))
 	}

@@ -85,6 +85,9 @@ func keptBy(best NodeStatus, founders []NodeStatus) (kept int64) {
 func (s situation) draft(self NodeStatus, founders []NodeStatus) (_ *datadir.Founding, err error) {
 	members := append(asMembers(s.founders()), s.absentVoters()...)
 	founding := &datadir.Founding{Members: members, Contents: self.Contents, Version: compat.Newest, At: middleClock(founders), Regions: s.disk.Regions.Keeping(keptBy(self, founders))}
+	if s.file.versionHeld || s.disk.Promoting() { // the old primary must be able to hear of a promotion
+		founding.Version = max(s.file.version, s.disk.Version)
+	}
 	for i, f := range founders {
 		members[i].ID, members[i].Claim, members[i].ClientURLs = f.ID, f.ID, f.ClientURLs
 		founding.Version = min(founding.Version, f.Newest.OrFirst(), max(cmp.Or(f.HoldVersion, compat.Newest), s.disk.Version))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -40,6 +41,8 @@ type fileSummary struct {
 	revision     int64
 	members      []state.Member
 	readReplicas []state.ReadReplica
+	version      compat.Version
+	versionHeld  bool
 }
 
 // calls is what other replicas have told a disk since it started.

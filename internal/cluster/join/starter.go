@@ -63,11 +63,13 @@ func summarize(disk *store.Store) (fileSummary, error) {
 	view := disk.Backend.Pin()
 	defer view.Release()
 	f := fileSummary{revision: view.Mark().Revision}
-	var errs [4]error
+	var errs [6]error
 	f.cluster, errs[0] = state.ClusterID(view)
 	f.store, errs[1] = state.StoreOf(view)
 	f.members, errs[2] = state.Members(view)
 	f.readReplicas, errs[3] = state.ReadReplicas(view)
+	f.version, errs[4] = state.ClusterVersion(view)
+	f.versionHeld, errs[5] = state.VersionHeld(view)
 	return f, errors.Join(errs[:]...)
 }
 

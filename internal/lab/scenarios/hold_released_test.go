@@ -82,3 +82,23 @@ func TestHeldClusterGoesBackToTheFourthRelease(t *testing.T) {
 	m.neverDiffered(m.Nodes()...)
 	m.neverDoubted(m.Nodes()...)
 }
+
+// Promises: upgrade-2.
+func TestHoldOutlastsAnAcceptAndARestore(t *testing.T) {
+	m := startBuild(t, clustertest.FourthRelease(t), 1)
+	n := m.Node(0)
+	m.expectOperation(n, true, "stays at version 4", "upgrade", "hold")
+	m.put(n, "saved", "yes")
+	backup := m.saveBackup(n)
+	for _, refound := range []func(){func() { m.acceptEach(m.Nodes()) }, func() { m.restore(n, backup) }} {
+		m.roll(m.current, n)
+		refound()
+		m.run(n)
+		m.whole(n)
+		m.expectVersion(compat.Fourth, n)
+		m.roll(m.released, n)
+		m.expect("saved", "yes", n)
+	}
+	m.roll(m.current, n)
+	m.expectOperation(n, true, "The upgrade is finished", "upgrade", "finish")
+}

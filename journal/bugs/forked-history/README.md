@@ -30,3 +30,4 @@
 | [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open in part |
 | [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
+| [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |

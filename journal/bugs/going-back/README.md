@@ -20,3 +20,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [export-drops-quotas](export-drops-quotas.md) | An export left quotas behind, and did not say so | fixed |
 | [revert-and-a-hung-replica](revert-and-a-hung-replica.md) | `revert` waited for a hung watch, and passed over a hung member of etcd | fixed |
 | [linked-copy-of-an-archive](linked-copy-of-an-archive.md) | A hard-linked copy of an archive restored with no point | fixed |
+| [recovery-ends-the-upgrade-hold](recovery-ends-the-upgrade-hold.md) | A recovery ended `upgrade hold` | fixed |
