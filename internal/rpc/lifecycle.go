@@ -25,7 +25,9 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		c.writeReset(block.stream, http2.ErrCodeProtocol)
 		return
 	}
-	if c.streams.count >= maxConnStreams || !c.affords(0) {
+	// Clients report a reset as Unavailable, which does not say that a write had no effect. So a unary call gets a status.
+	short := !c.affords(0)
+	if c.streams.count >= maxConnStreams || short && (!md.grpc || !c.server.isUnary(r.path)) {
 		c.server.metrics.shed.Inc()
 		c.writeReset(block.stream, http2.ErrCodeRefusedStream)
 		return
@@ -40,7 +42,12 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		s.headerSize += len(r.verb) + len(r.path)
 	}
 	if c.headerBytes += s.headerSize; md.grpc {
-		if err := s.route(r); err != nil {
+		err := s.route(r)
+		if err == nil && short {
+			c.server.metrics.shed.Inc()
+			err = s.refusal()
+		}
+		if err != nil {
 			s.inputEnded = block.endStream
 			s.end(err)
 			return
@@ -48,6 +55,11 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	}
 	s.onInput(nil, block.endStream)
 	s.startIfStreaming()
+}
+
+func (s *Server) isUnary(fullMethod string) bool {
+	m := s.methods[fullMethod]
+	return m != nil && m.unary != nil
 }
 
 func (c *conn) newStream(id uint32, md *metadataSet, now time.Time) *Stream {

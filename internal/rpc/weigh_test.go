@@ -69,3 +69,24 @@ func TestAStreamWithNoRoomToDecodeARequestEndsAsUnavailable(t *testing.T) {
 	_, err := stream.Recv()
 	wantCode(t, err, codes.Unavailable)
 }
+
+// Promises: trouble-3.
+func TestACallOnAConnectionThatHasSpentItsShareIsRefusedWithAStatus(t *testing.T) {
+	const poolBytes = 8 << 20
+	spent := make(chan struct{})
+	f := start(t, setup{Options: Options{Memory: memory.NewPool(poolBytes)}, service: service{
+		unary: func(ctx context.Context, _ *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
+			account := StreamOf(ctx).Claim().Account()
+			account.Add(poolBytes)
+			defer account.Add(-poolBytes)
+			close(spent)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	}})
+	client := f.client()
+	go func() { _, _ = client.UnaryCall(t.Context(), asking(0)) }()
+	<-spent
+	_, err := client.UnaryCall(t.Context(), asking(0))
+	wantCode(t, err, codes.ResourceExhausted)
+}

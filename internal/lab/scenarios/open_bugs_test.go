@@ -95,5 +95,5 @@ func TestLargeWritesWithPreviousValuesAreAnsweredOrRefusedAsTooMany(t *testing.T
 			return nil
 		})
 	}
-	knownbug.FailsAtTimes(t, writers.Wait())
+	s.must(writers.Wait())
 }

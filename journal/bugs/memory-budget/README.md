@@ -19,7 +19,7 @@
 | [lease-lists-escape-the-budget](lease-lists-escape-the-budget.md) | Lists of leases escaped the budget | fixed |
 | [listing-again-doubles-memory](listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again | open in part |
 | [reply-dropped-for-a-larger-one](reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one | replaced |
-| [reply-waits-for-its-own-requests-memory](reply-waits-for-its-own-requests-memory.md) | A reply waited for its own request's memory | open in part |
+| [reply-waits-for-its-own-requests-memory](reply-waits-for-its-own-requests-memory.md) | A reply waited for its own request's memory | fixed |
 | [slow-gateway-reader-refuses-other-lists](slow-gateway-reader-refuses-other-lists.md) | A slow reader of a large list in JSON had others' lists refused | fixed |
 | [slow-reader-cut-by-others-large-reads](slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third | fixed |
 | [slow-sorted-list-refuses-all-others](slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused | fixed |

@@ -1,6 +1,6 @@
 # A reply waited for its own request's memory
 
-**Status:** open in part.
+**Status:** fixed.
 
 **Found by** a model-run test under heavy load.
 
@@ -8,6 +8,9 @@
 
 **Cause.** Requests held the share that their replies needed.
 
-**Left to try.** Such a reply may now take the oversize place. The script has no time-out any more, but still fails: 2 of 804 calls got `REFUSED_STREAM`, for a cause that is not known.
+**Fix.** Such a reply may take the oversize place. That left 2 of 804 calls with `REFUSED_STREAM`, which clients report as `Unavailable`: a connection that had spent its share reset each new stream.
+A unary call there is now refused with `too many requests`.
 
-**Test.** `TestAReplyDoesNotWaitForWhatItsOwnRequestHolds` failed without that change. `TestLargeWritesWithPreviousValuesAreAnsweredOrRefusedAsTooMany` shows what is left, and is expected to fail.
+**Cost.** gRPC repeated a reset call once by itself, and does not repeat this refusal.
+
+**Tests.** `TestAReplyDoesNotWaitForWhatItsOwnRequestHolds`, `TestACallOnAConnectionThatHasSpentItsShareIsRefusedWithAStatus` and `TestLargeWritesWithPreviousValuesAreAnsweredOrRefusedAsTooMany`.
