@@ -4,6 +4,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/swapline/swapline/internal/cores"
 )
 
 const (
@@ -57,17 +59,19 @@ func (s *Stream) dropRequest() {
 	}
 }
 
-// DecodedSize returns about what an encoded message takes once it is decoded.
+// DecodedSize returns about what an encoded message takes once it is decoded. A flood that is refused
+// costs nothing else, so this gives way to other work.
 func DecodedSize(encoded []byte, shape protoreflect.MessageDescriptor) int {
-	return len(encoded) + messageCost*countMessages(encoded, shape, weighedDepth)
+	return len(encoded) + messageCost*countMessages(encoded, shape, weighedDepth, new(cores.Turn))
 }
 
 // countMessages returns how many messages are inside an encoded one, or more.
-func countMessages(encoded []byte, shape protoreflect.MessageDescriptor, depth int) (n int) {
+func countMessages(encoded []byte, shape protoreflect.MessageDescriptor, depth int, turn *cores.Turn) (n int) {
 	if depth == 0 {
 		return len(encoded) / 2
 	}
 	for fields := shape.Fields(); len(encoded) > 0; {
+		turn.Step()
 		number, form, size := protowire.ConsumeField(encoded)
 		if size < 0 {
 			break // and so will the decoder
@@ -75,7 +79,7 @@ func countMessages(encoded []byte, shape protoreflect.MessageDescriptor, depth i
 		if field := fields.ByNumber(number); form == protowire.BytesType && field != nil && field.Message() != nil {
 			_, _, tag := protowire.ConsumeTag(encoded)
 			inner, _ := protowire.ConsumeBytes(encoded[tag:])
-			n += 1 + countMessages(inner, field.Message(), depth-1)
+			n += 1 + countMessages(inner, field.Message(), depth-1, turn)
 		}
 		encoded = encoded[size:]
 	}

@@ -67,7 +67,8 @@ type update struct {
 	changes uint32 // how many keys that revision has changed so far
 	// deletedKeys is how many of them a request's deletions have removed.
 	deletedKeys int64
-	emptied     emptiedRanges
+	// emptied are ranges in which a transaction has left no key so far.
+	emptied schema.SpanSet
 	// expiring is a lease that has ended, and whose keys are being deleted.
 	expiring int64
 	// call is set for the transaction of [Contend].
@@ -240,7 +241,7 @@ func (u *update) request(e envelope, result *Result) error {
 // perform carries out a request that has been authorised, or an expiry, which has none.
 func (u *update) perform(req proto.Message, e envelope, result *Result) (err error) {
 	if e.beginsJob {
-		u.beginJob(e, result)
+		u.beginJob(e, req, result)
 		return nil
 	}
 	switch req := req.(type) {

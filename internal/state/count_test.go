@@ -101,6 +101,31 @@ func TestCountsBetweenManyPutsAreExactAndTakeFewSteps(t *testing.T) {
 	}
 }
 
+func TestCountsOfManyLargeRangesBetweenPutsTakeFewSteps(t *testing.T) {
+	const puts = 1000
+	n, request := newNode(t), txn()
+	for i := range puts {
+		count := keys(numbered(i/2), "l")
+		count.CountOnly = true
+		request.Success = append(request.Success, op(put(numbered(i), "v")), op(count))
+	}
+	batch := n.Begin()
+	result, err := Apply(batch, batch.Mark().Index+1, 1, n.command(Server, request), true, &Effects{})
+	n.check(err)
+	batch.Publish()
+	view := n.Pin()
+	defer view.Release()
+	q := query{keyspace: keyspaceOf(view), ctx: t.Context()}
+	reply, err := result.unread.reply(&q)
+	n.check(err)
+	for i := range int64(puts) {
+		same(t, "count", reply.(*pb.TxnResponse).Responses[2*i+1].GetResponseRange().Count, i+1-i/2)
+	}
+	if q.steps > 50*puts {
+		t.Errorf("%d counts took %d steps", puts, q.steps)
+	}
+}
+
 func TestCountsOfAnotherClusterAreNotReused(t *testing.T) {
 	querier, req := new(Querier), keys("k", "l")
 	req.Limit = 1

@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-// A coverage counts the writes that cover each of a fixed set of keys. Every method takes logarithmic time.
+// A coverage counts the spans that cover each of a fixed set of keys. Every method takes logarithmic time.
 type coverage struct {
 	keys [][]byte // sorted
 	// rises is a Fenwick tree of how far each key's count is above that of the key before.
@@ -49,12 +49,25 @@ func (c *coverage) addKey(key []byte, times int32) {
 	c.addFrom(place+1, -times)
 }
 
-// claim adds a write of one of the keys, and reports whether it is the only one.
-func (c *coverage) claim(key []byte) bool {
-	c.addKey(key, 1)
-	var count int32
+// addAfter covers the keys that come after any key.
+func (c *coverage) addAfter(key []byte, times int32) {
+	place, found := slices.BinarySearchFunc(c.keys, key, bytes.Compare)
+	if found {
+		place++
+	}
+	c.addFrom(place, times)
+}
+
+// count is for one of the keys.
+func (c *coverage) count(key []byte) (count int32) {
 	for i := c.place(key) + 1; i > 0; i -= i & -i {
 		count += c.rises[i]
 	}
-	return count == 1
+	return count
+}
+
+// claim adds a write of one of the keys, and reports whether it is the only one.
+func (c *coverage) claim(key []byte) bool {
+	c.addKey(key, 1)
+	return c.count(key) == 1
 }

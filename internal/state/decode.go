@@ -11,7 +11,7 @@ import (
 )
 
 // A requestDecoder decodes the usual writes without reflection or allocation. It leaves to protobuf's own
-// decoder whatever is nested, unknown, malformed or given twice over, so the two never disagree.
+// decoder whatever is unknown, malformed or given twice over, so the two never disagree.
 //
 // A request's bytes point into the command. Its messages are the decoder's, and last until its next use.
 type requestDecoder struct {
@@ -63,10 +63,13 @@ type (
 )
 
 func (d *requestDecoder) decode(e *envelope) (proto.Message, error) {
+	if e.beginsJob {
+		return e.jobRequest()
+	}
 	if req, ok := d.usual(e.kind, e.body); ok {
 		return req, nil
 	}
-	return e.request()
+	return e.sharedRequest()
 }
 
 func (d *requestDecoder) usual(k kind, body []byte) (_ proto.Message, ok bool) {

@@ -57,6 +57,22 @@ func TestTheDecoderAgreesWithProtobuf(t *testing.T) {
 	}
 }
 
+func TestNestedTransactionsDecodeAsProtobufDoes(t *testing.T) {
+	inner := txn(append(usualWrites(), &pb.RangeRequest{Key: []byte("a"), Limit: 3, CountOnly: true})...)
+	whole, _ := proto.Marshal(&pb.TxnRequest{Success: txn(inner, txn()).Success, Failure: inner.Success})
+	for bit := -1; bit < 8*len(whole); bit++ {
+		body := slices.Clone(whole)
+		if bit >= 0 {
+			body[bit/8] ^= 1 << (bit % 8)
+		}
+		got, want := new(pb.TxnRequest), new(pb.TxnRequest)
+		ok, err := decodeNested(body, got, deepestNesting), proto.Unmarshal(body, want)
+		if ok && (err != nil || !proto.Equal(got, want)) || !ok && bit < 0 {
+			t.Fatalf("%x gives %v (%t), want %v (%v)", body, got, ok, want, err)
+		}
+	}
+}
+
 func TestAnUnreadReplyOutlastsLaterCommands(t *testing.T) {
 	n := newNode(t)
 	n.do(put("a", "1"), put("b", "2"))

@@ -1,5 +1,8 @@
 package state
 
+// A deletion walks the dead keys of its range too, while every other write waits. So from cluster
+// version 5 it leaves out what its transaction has emptied. Before, that walk counts as work.
+
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -7,27 +10,52 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-// emptiedRanges are those of which a transaction has deleted many keys, and where it has put none since.
-// Another deletion there would only walk the dead keys again, while every other write waits.
-type emptiedRanges struct{ spans schema.SpanSet }
+// mostEmptiedSpans keeps each change to the set short. Every replica must agree on it.
+const mostEmptiedSpans = 4096
 
-func (e *emptiedRanges) noteDeletion(req *pb.DeleteRangeRequest, keys int64) {
-	if keys >= ManyKeys {
-		e.spans.Add(schema.SpanOf(req.Key, req.RangeEnd))
+// noteEmptied follows each of a transaction's operations. It goes by the request alone, so every replica has the same set.
+func (u *update) noteEmptied(op *pb.RequestOp) {
+	if len(u.emptied) >= mostEmptiedSpans {
+		u.emptied = nil
+	}
+	if put := op.GetRequestPut(); put != nil {
+		u.emptied.Remove(put.Key)
+	} else if del := op.GetRequestDeleteRange(); len(del.GetRangeEnd()) > 0 {
+		u.emptied.Add(schema.SpanOf(del.Key, del.RangeEnd))
 	}
 }
 
-func (e *emptiedRanges) notePut(key []byte) {
-	if e.spans != nil && e.spans.Holds(key) {
-		e.spans = nil
+// eachUnemptied gives do the parts of a range that a deletion has to look at, in order. All are in etcd's notation.
+func (u *update) eachUnemptied(key, end []byte, do func(key, end []byte) error) error {
+	if len(u.emptied) == 0 || len(end) == 0 {
+		return do(key, end)
 	}
+	if version, err := ClusterVersion(u.r); err != nil {
+		return err
+	} else if version < compat.Fifth {
+		return do(key, end)
+	}
+	for _, s := range u.emptied.Gaps(schema.SpanOf(key, end)) {
+		if s.To == nil {
+			s.To = end
+		}
+		if err := do(s.From, s.To); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// deletesNothing reports whether a deletion is passed over. Below version 5 none is, since its walk counts as work.
-func (u *update) deletesNothing(req *pb.DeleteRangeRequest) (bool, error) {
-	if u.emptied.spans == nil || !u.emptied.spans.Covers(req.Key, req.RangeEnd) {
-		return false, nil
-	}
-	version, err := ClusterVersion(u.r)
-	return version >= compat.Fifth, err
+// eachToDelete is eachCurrent for those parts.
+func (u *update) eachToDelete(key, end []byte, visit func(*version) (more bool, err error)) error {
+	more := true
+	return u.eachUnemptied(key, end, func(key, end []byte) error {
+		if !more {
+			return nil
+		}
+		return u.eachCurrent(key, end, func(v *version) (_ bool, err error) {
+			more, err = visit(v)
+			return more, err
+		})
+	})
 }

@@ -5,6 +5,7 @@ package state
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -115,4 +116,22 @@ func (r *RangeReply) headerSize() int {
 func versionOf(kv *mvccpb.KeyValue) (v version) {
 	v.key, v.value, v.created, v.at.revision, v.number, v.lease = kv.Key, kv.Value, kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease
 	return v
+}
+
+// ScreenTxn refuses an encoded TxnRequest that has too many comparisons or
+// operations, which can take fifty times its size once it is decoded.
+func (l Limits) ScreenTxn(encoded []byte) error {
+	var counts [4]int // by field: comparisons are 1, and the branches 2 and 3
+	for len(encoded) > 0 {
+		field, form, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			return nil // for the decoder to report
+		}
+		if encoded = encoded[size:]; form == protowire.BytesType && int(field) < len(counts) {
+			if counts[field]++; counts[field] > l.TxnOps {
+				return rpctypes.ErrGRPCTooManyOps
+			}
+		}
+	}
+	return nil
 }

@@ -61,8 +61,12 @@ const mostWeighingWork = 4 * LongWork
 // what it holds. It stops counting once that is over limit. A command that
 // would be refused takes none, and so tells its sender nothing.
 func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
-	credential, req, err := c.Decode()
-	if err != nil || validateShape(req) != nil || mayQuery(r, credential, req) != nil {
+	e, err := c.open()
+	if err != nil {
+		return 0
+	}
+	req, err := e.sharedRequest()
+	if err != nil || validateShape(req) != nil || mayQuery(r, e.credential, req) != nil {
 		return 0
 	}
 	q := newGuess(r, mostWeighingWork)
@@ -105,7 +109,13 @@ func (k keyspace) valueSize(key []byte) (int, error) {
 // checkCopies refuses a branch that would copy too much.
 func (q *query) checkCopies(b branch) error {
 	room := int64(maxCopiedBytes)
-	return b.each(func(op *pb.RequestOp) error {
+	size := func(b branch) stretch { return stretch{b.copies, b.copies} }
+	take := func(sizes ...int64) {
+		for _, size := range sizes {
+			room -= size
+		}
+	}
+	return q.eachLeft(b, size, take, func(op *pb.RequestOp) error {
 		put := op.GetRequestPut()
 		if !put.GetIgnoreValue() {
 			return nil

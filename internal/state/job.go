@@ -10,7 +10,7 @@ package state
 import (
 	"bytes"
 	"errors"
-	"sync/atomic"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -94,12 +94,14 @@ func (u *update) admit(cmd Command, e *envelope) error {
 }
 
 // beginJob makes a command that has been authorised the job.
-func (u *update) beginJob(e envelope, result *Result) {
+func (u *update) beginJob(e envelope, req proto.Message, result *Result) {
 	kept := envelope{kind: e.kind, credential: Server}
 	if e.bounded {
 		kept.kind = kindBoundedTxn
 	}
-	u.batch.Put(schema.MetaBucket, schema.JobKey, append(kept.seal(len(e.body)), e.body...))
+	command := append(kept.seal(len(e.body)), e.body...)
+	u.batch.Put(schema.MetaBucket, schema.JobKey, command)
+	lastJob.Store(&knownJob{command: command, request: req})
 	(&job{jobCursor: jobCursor{id: u.index, base: u.revision}}).store(u.batch)
 	u.effects.JobChanged, u.effects.JobCallers = true, append(u.effects.JobCallers, JobCaller{u.index, u.caller.Name()})
 	if u.wantReply {
@@ -130,7 +132,7 @@ func (u *update) takeStep(s step) error {
 		return err
 	}
 	deleteJob(u.batch)
-	lastJobRequest.Store(nil)
+	lastJob.Store(nil)
 	result.Index, result.Revision = u.index, u.revision
 	u.effects.JobChanged, u.effects.endedJobs = true, append(u.effects.endedJobs, endedJob{j.id, result})
 	return nil
@@ -138,15 +140,29 @@ func (u *update) takeStep(s step) error {
 
 // resume goes on with a job until it ends, or pauses with errPaused.
 func (u *update) resume(j *job, result *Result) error {
-	e, req, err := loadJobRequest(u.r)
+	e, known, err := recallJob(u.r)
 	if err != nil {
 		return err
 	}
+	if known.mark.fits(j) { // a plan that is ahead has its own
+		j.mark = known.mark
+	}
+	u.emptied = slices.Clone(j.mark.emptied)
 	u.job, u.countsTasks, u.wantReply = j, true, true
 	if u.base, u.changes, u.expiring = j.base, j.changes, j.expiring; u.changes > 0 || u.guessing {
 		u.revision = max(u.revision, u.base+1)
 	}
 	j.tasksMet, j.talliesMet = 0, 0
+	if err = u.runJob(known.request, e, result); errors.Is(err, errPaused) {
+		j.mark.task, j.mark.tallies, j.mark.emptied = j.at.task, j.tallies, u.emptied
+		if !u.guessing {
+			lastJob.Store(&knownJob{known.command, known.request, j.mark})
+		}
+	}
+	return err
+}
+
+func (u *update) runJob(req proto.Message, e envelope, result *Result) (err error) {
 	if err := u.perform(req, e, result); err != nil {
 		return err
 	}
@@ -187,32 +203,4 @@ func FinishJob(b *backend.Batch) error {
 			}
 		}
 	}
-}
-
-type decodedCommand struct {
-	command []byte
-	request proto.Message // never changed
-}
-
-// lastJobRequest spares each step the decoding of a huge transaction, which takes longer than the step.
-var lastJobRequest atomic.Pointer[decodedCommand]
-
-// loadJobRequest returns the job's command. An expiry has no request.
-func loadJobRequest(r backend.Reader) (e envelope, req proto.Message, _ error) {
-	stored, err := r.Get(schema.MetaBucket, schema.JobKey)
-	if err != nil {
-		return e, nil, err
-	}
-	if e, err = Command(stored).open(); err == nil && e.kind != kindExpire {
-		if last := lastJobRequest.Load(); last != nil && bytes.Equal(last.command, stored) {
-			return e, last.request, nil
-		}
-		if req, err = e.request(); err == nil {
-			lastJobRequest.Store(&decodedCommand{stored, req})
-		}
-	}
-	if err != nil {
-		return e, nil, schema.Damaged("malformed job")
-	}
-	return e, req, nil
 }

@@ -32,6 +32,7 @@ type job struct {
 	// It has come by so many tasks and tallies, done or not.
 	tasksMet   int64
 	talliesMet int
+	mark       bookmark
 }
 
 // A run is the places [first, end) of the job's revision that one deletion took. Their keys are in order.

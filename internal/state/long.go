@@ -114,8 +114,8 @@ func (q *query) exertForRange(req *pb.RangeRequest) error {
 }
 
 // foreseeDeletion gives up before a deletion that would be given up part of the way through.
-func (u *update) foreseeDeletion(req *pb.DeleteRangeRequest) error {
-	keys, err := u.keysAhead(req.Key, req.RangeEnd)
+func (u *update) foreseeDeletion(key, end []byte) error {
+	keys, err := u.keysAhead(key, end)
 	if err != nil {
 		return err
 	}

@@ -38,10 +38,10 @@ type query struct {
 	steps      int
 	mostSteps  int // of a small list; zero for any other read
 	replyBytes int
-	lists      *listMemory   // nil if nothing is remembered between requests
-	lastCount  *lastCount    // nil unless this is the reply to a transaction that writes
-	claim      *memory.Claim // nil if the reply is not for a client
-	mostBytes  int           // of the reply, if that is less than any reply may have
+	lists      *listMemory    // nil if nothing is remembered between requests
+	counts     *runningCounts // nil unless this is the reply to a transaction that writes
+	claim      *memory.Claim  // nil if the reply is not for a client
+	mostBytes  int            // of the reply, if that is less than any reply may have
 }
 
 // Query answers a read from r alone, after authorising it against r.

@@ -143,7 +143,7 @@ func (q *query) gather(s *selection, revision int64) (err error) {
 	whole := schema.SpanOf(s.req.Key, s.req.RangeEnd)
 	var rest []byte // the first key that a full page has no use for
 	if s.req.CountOnly {
-		s.count, err = q.count(whole, revision)
+		s.count, err = q.countFrom(whole, whole.From, 0, revision)
 		return err
 	}
 	err = q.eachLive(whole, revision, func(v *version) (bool, error) {
@@ -156,9 +156,17 @@ func (q *query) gather(s *selection, revision int64) (err error) {
 	if err != nil || rest == nil {
 		return err
 	}
-	more, err := q.count(schema.Span{From: rest, To: whole.To}, revision)
-	s.count += more
+	s.count, err = q.countFrom(whole, rest, s.count, revision)
 	return err
+}
+
+// countFrom counts the keys of a range, of which so many come before rest.
+func (q *query) countFrom(whole schema.Span, rest []byte, before, revision int64) (int64, error) {
+	if q.counts != nil && revision == q.revision {
+		return q.counts.of(q, whole)
+	}
+	more, err := q.count(schema.Span{From: rest, To: whole.To}, revision)
+	return before + more, err
 }
 
 // prepare readies v for keyValues and charges it to the reply.

@@ -23,6 +23,14 @@ type Recipe struct {
 // recipeOverhead is about the memory of a recipe, and of each operation in it, without keys.
 const recipeOverhead = 200
 
+// LeastRecipeBytes says, without making it, how large the result's recipe is at least.
+func (r Result) LeastRecipeBytes() int64 {
+	if r.unread == nil {
+		return 0
+	}
+	return recipeOverhead * int64(r.unread.branch.size)
+}
+
 // Recipe returns the recipe of a result whose reply is unread, or else nil.
 func (r Result) Recipe() *Recipe {
 	if r.unread == nil {

@@ -20,7 +20,7 @@ const fewSteps = 16
 // countCheaply counts the keys of a span at q's revision, by a walk of either the later changes or the span.
 // The length of neither is known, since deleted keys are visited too, so each gets more steps in turn.
 func (q *query) countCheaply(index backend.Counter, s schema.Span) (int64, error) {
-	newest, err := q.indexed(index, s)
+	newest, err := index.Count(schema.IndexBucket, s.From, s.To)
 	if err != nil {
 		return 0, err
 	}
@@ -62,44 +62,8 @@ func (q *query) countBack(count int64, s schema.Span) (int64, error) {
 			count, from = count-gained+deleted, locator{j.base + 1, r.end}
 		}
 	}
-	gained, err := q.gainedSince(s, from)
+	gained, err := q.gained(s, from, locator{revision: math.MaxInt64})
 	return count - gained, err
-}
-
-// A lastCount lets a reply's next count go on from the one before, if both are of one span.
-type lastCount struct {
-	span    schema.Span
-	indexed int64
-	from    locator // zero if gained is not known
-	gained  int64   // through all changes from there on
-}
-
-// indexed returns the index's count of a span, which becomes that of q's last count.
-func (q *query) indexed(index backend.Counter, s schema.Span) (int64, error) {
-	last := q.lastCount
-	if last != nil && last.span.From != nil && bytes.Equal(last.span.From, s.From) && bytes.Equal(last.span.To, s.To) {
-		return last.indexed, nil
-	}
-	count, err := index.Count(schema.IndexBucket, s.From, s.To)
-	if last != nil && err == nil {
-		*last = lastCount{span: s, indexed: count}
-	}
-	return count, err
-}
-
-// gainedSince is gained to the end of the changes, for the span that was last given to indexed.
-func (q *query) gainedSince(s schema.Span, from locator) (keys int64, err error) {
-	last := q.lastCount
-	if last != nil && last.from != (locator{}) && !from.before(last.from) {
-		keys, err = q.gained(s, last.from, from)
-		keys = last.gained - keys
-	} else {
-		keys, err = q.gained(s, from, locator{revision: math.MaxInt64})
-	}
-	if last != nil && err == nil {
-		last.from, last.gained = from, keys
-	}
-	return keys, err
 }
 
 // gained returns how many more keys a span has through the changes in [from, to).
@@ -108,18 +72,26 @@ func (q *query) gained(s schema.Span, from, to locator) (keys int64, _ error) {
 		return 0, nil
 	}
 	err := q.storedRecords(from, func(v *version) (bool, error) {
-		switch {
-		case !v.at.before(to):
+		if !v.at.before(to) {
 			return false, nil
-		case !s.Holds(v.key):
-		case !v.live():
-			keys--
-		case v.number == 1:
-			keys++
+		}
+		if s.Holds(v.key) {
+			keys += v.gain()
 		}
 		return true, q.step()
 	})
 	return keys, err
+}
+
+// gain returns how many more keys the store has through a change.
+func (v *version) gain() int64 {
+	switch {
+	case !v.live():
+		return -1
+	case v.number == 1:
+		return 1
+	}
+	return 0
 }
 
 // deletedBy counts the keys of a span in a run, by a binary search of its records.

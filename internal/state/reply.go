@@ -32,7 +32,7 @@ func (o outcome) reply(q *query) (proto.Message, error) {
 	case *pb.DeleteRangeRequest:
 		return orNil(r.deleteRange(req))
 	}
-	q.lastCount = new(lastCount)
+	q.counts = countsOf(o.branch)
 	return orNil(q.runBranch(o.branch, r.op))
 }
 

@@ -73,7 +73,7 @@ func (q *query) tryWrite(req proto.Message) error {
 	if put, ok := req.(*pb.PutRequest); ok {
 		txn = &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}}
 	}
-	b, err := q.choose(txn)
+	b, err := q.choose(txn, branch{})
 	if err != nil {
 		return err
 	}

@@ -16,11 +16,21 @@ type branch struct {
 	succeeded bool
 	ops       []*pb.RequestOp
 	nested    []branch // one for each transaction among ops
+
+	// The rest lets a step skip it, once it is chosen at all levels. The counts take in the nested branches.
+	chosen                        bool
+	choosing                      stretch
+	size, puts, copies, deletions int32
 }
 
-// choose picks t's branch and checks that none of its operations can fail.
-func (q *query) choose(t *pb.TxnRequest) (branch, error) {
-	b := branch{succeeded: true, ops: t.Success}
+// choose picks t's branch and checks that none of its operations can fail. earlier is what a job's last step had of it.
+func (q *query) choose(t *pb.TxnRequest, earlier branch) (branch, error) {
+	if earlier.chosen {
+		if _, ok := q.job.skip(earlier.choosing); ok {
+			return earlier, nil
+		}
+	}
+	b, before := branch{succeeded: true, ops: t.Success}, q.job.met()
 	for _, c := range t.Compare {
 		holds, err := q.holds(c)
 		if err != nil {
@@ -31,22 +41,35 @@ func (q *query) choose(t *pb.TxnRequest) (branch, error) {
 			break
 		}
 	}
-	for _, op := range b.ops {
+	for i, op := range b.ops {
 		var err error
 		switch op := op.Request.(type) {
 		case *pb.RequestOp_RequestRange:
 			err = q.once(1, func() error { return q.checkRange(op.RequestRange) })
 		case *pb.RequestOp_RequestPut:
+			if b.puts++; op.RequestPut.GetIgnoreValue() {
+				b.copies++
+			}
 			err = q.once(readWork, func() error { return q.checkPut(op.RequestPut) })
+		case *pb.RequestOp_RequestDeleteRange:
+			b.deletions++
 		case *pb.RequestOp_RequestTxn:
+			if b.nested == nil {
+				b.nested = make([]branch, 0, len(b.ops)-i)
+			}
 			var inner branch
-			inner, err = q.choose(op.RequestTxn)
+			if len(b.nested) < len(earlier.nested) {
+				inner = earlier.nested[len(b.nested)]
+			}
+			inner, err = q.choose(op.RequestTxn, inner)
 			b.nested = append(b.nested, inner)
+			b.size, b.puts, b.copies, b.deletions = b.size+inner.size, b.puts+inner.puts, b.copies+inner.copies, b.deletions+inner.deletions
 		}
 		if err != nil {
 			return b, err
 		}
 	}
+	b.chosen, b.choosing, b.size = true, q.job.met().since(before), b.size+int32(len(b.ops))
 	return b, nil
 }
 
@@ -114,7 +137,7 @@ func (q *query) readOnlyTxn(t *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if !ReadOnly(t) {
 		return nil, schema.ErrUnknownRequest
 	}
-	b, err := q.choose(t)
+	b, err := q.choose(t, branch{})
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ package state
 // from the start. For both it guesses. A guess binds no other replica, and a wrong one only costs time.
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -53,6 +52,14 @@ func (c Command) Work(r backend.Reader, limit int64) int64 {
 	case !c.Wide():
 		return e.evidentWork()
 	}
+	// Even one that is refused has to be decoded, in both branches. If that alone is long, no other write is in the log beside it.
+	decoding := min(int64(writeWork+len(e.body)/decodedBytesPerVisit), LongWork)
+	if e.kind == kindTxn {
+		decoding = max(decoding, min(int64(readWork*partsOf(e.body, deepestNesting)), LongWork+1))
+	}
+	if decoding > limit {
+		return decoding
+	}
 	// Errors are dropped: it is over the limit, or the file is unreadable and stops the replica anyway.
 	q := newGuess(r, limit)
 	version, _ := ClusterVersion(r)
@@ -65,11 +72,10 @@ func (c Command) Work(r backend.Reader, limit int64) int64 {
 				break
 			}
 		}
-	} else if req, err := e.request(); err == nil && validateShape(req) == nil && mayQuery(r, e.credential, req) == nil {
+	} else if req, err := e.sharedRequest(); err == nil && validateShape(req) == nil && mayQuery(r, e.credential, req) == nil {
 		_ = q.rehearse(req)
 	}
-	// Even one that is refused has to be decoded.
-	return max(q.work, min(int64(writeWork+len(e.body)/decodedBytesPerVisit), LongWork))
+	return max(q.work, decoding)
 }
 
 // evidentWork is the work of a command that is not wide.
@@ -131,7 +137,7 @@ func (q *query) rehearse(req proto.Message) error {
 	case *pb.LeaseRevokeRequest:
 		return q.rehearseEnd(listOf(q.r, req.ID))
 	case *pb.TxnRequest:
-		return cmp.Or(q.exertForTask(readWork), q.rehearseTxn(req))
+		return q.rehearseTxn(req)
 	case *pb.AuthRoleDeleteRequest:
 		return auth.DropRole(q.r, nil, req.Role, nil, q.meetUser)
 	case *pb.AuthRoleGrantPermissionRequest:

@@ -23,14 +23,14 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 		err = u.deleteRange(req)
 	case *pb.TxnRequest:
 		u.call = callOf(req)
-		if o.branch, err = u.choose(req); err == nil && bounded {
+		if o.branch, err = u.chooseBranch(req); err == nil && bounded {
 			err = u.checkCopies(o.branch)
 		}
 		if err == nil {
 			err = u.once(0, func() error { return u.checkQuotas(nil, o.branch) })
 		}
 		if err == nil {
-			err = o.branch.each(u.txnOp)
+			err = u.eachLeft(o.branch, writesOf, u.countDeleted, u.txnOp)
 		}
 	}
 	if err == nil && u.job == nil {
@@ -44,6 +44,15 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 		result.Reply, err = o.reply(new(query))
 	}
 	return err
+}
+
+// chooseBranch goes on from a job's bookmark, and moves that on.
+func (u *update) chooseBranch(t *pb.TxnRequest) (_ branch, err error) {
+	if u.job == nil {
+		return u.choose(t, branch{})
+	}
+	u.job.mark.branch, err = u.choose(t, u.job.mark.branch)
+	return u.job.mark.branch, err
 }
 
 // change makes next the version after old, in the command's revision.
@@ -90,7 +99,6 @@ func (u *update) admitPut(req *pb.PutRequest) error {
 // put performs a request that has passed checkPut.
 func (u *update) put(req *pb.PutRequest) error {
 	u.replyReads = u.replyReads || req.PrevKv
-	u.emptied.notePut(req.Key)
 	return u.once(putWork(req), func() error { return u.putNow(req) })
 }
 
@@ -131,7 +139,7 @@ func (u *update) inherit(req *pb.PutRequest, old version, next *version) error {
 }
 
 func (u *update) deleteRange(req *pb.DeleteRangeRequest) error {
-	if err := u.foreseeDeletion(req); err != nil {
+	if err := u.eachUnemptied(req.Key, req.RangeEnd, u.foreseeDeletion); err != nil {
 		return err
 	}
 	if req.PrevKv {
@@ -140,20 +148,24 @@ func (u *update) deleteRange(req *pb.DeleteRangeRequest) error {
 		}
 	}
 	deleted, err := u.tally(func(from []byte, soFar int64) (int64, error) {
-		if nothing, err := u.deletesNothing(req); nothing || err != nil {
-			return soFar, err
-		}
 		first := u.changes - uint32(soFar)
 		err := u.deleteAll(first, from, func(from []byte, visit func(*version) (bool, error)) error {
-			return u.eachCurrent(startOf(req.Key, req.RangeEnd, from), req.RangeEnd, visit)
+			return u.eachToDelete(startOf(req.Key, req.RangeEnd, from), req.RangeEnd, visit)
 		})
 		return int64(u.changes - first), err
 	})
-	u.emptied.noteDeletion(req, deleted)
-	if u.deletedKeys += deleted; u.wantReply {
-		u.deleted = append(u.deleted, deleted)
-	}
+	u.countDeleted(deleted)
 	return err
+}
+
+// countDeleted takes how many keys each of some deletions has removed.
+func (u *update) countDeleted(keys ...int64) {
+	for _, n := range keys {
+		u.deletedKeys += n
+	}
+	if u.wantReply {
+		u.deleted = append(u.deleted, keys...)
+	}
 }
 
 // deleteAll deletes the live keys that scan visits, in order, from a key on. The deletion began at the
@@ -183,17 +195,25 @@ func (u *update) deleteAll(first uint32, from []byte, scan func(from []byte, vis
 	}
 }
 
-func (u *update) txnOp(op *pb.RequestOp) error {
+// writesOf returns the tasks that txnOp has for a branch.
+func writesOf(b branch) stretch { return stretch{b.puts + b.deletions, b.deletions} }
+
+func (u *update) txnOp(op *pb.RequestOp) (err error) {
 	if err := u.spillIfFull(); err != nil {
 		return err
 	}
-	switch op := op.Request.(type) {
+	switch req := op.Request.(type) {
 	case *pb.RequestOp_RequestPut:
-		return u.put(op.RequestPut)
+		err = u.put(req.RequestPut)
 	case *pb.RequestOp_RequestDeleteRange:
-		return u.deleteRange(op.RequestDeleteRange)
+		err = u.deleteRange(req.RequestDeleteRange)
+	default:
+		return u.readForReply(op.GetRequestRange())
 	}
-	return u.readForReply(op.GetRequestRange())
+	if err == nil && !u.job.bookmarked(0) {
+		u.noteEmptied(op)
+	}
+	return err
 }
 
 // readForReply notes that the reply has a range, which is read later.

@@ -115,6 +115,9 @@ func (r *Recorder) followJob(ctx context.Context) {
 
 // keep copies what a peer may need of a result.
 func (r *Recorder) keep(n note, result state.Result, now time.Time) {
+	if result.LeastRecipeBytes() > repliesBytes { // its copying would hold up the applier, only to push out all the others
+		return
+	}
 	kept := reply{index: n.index, batch: n.batch, at: now, recipe: result.Recipe()}
 	if kept.recipe == nil {
 		var err error

@@ -34,6 +34,7 @@ func (c *Cluster) Propose(ctx context.Context, commands []state.Command) ([]stat
 		}
 		logged[i] = command.WithoutTokens(version)
 	}
+	defer logged[0].Prepare()() // one that begins a job comes alone
 	return c.Node.Propose(ctx, logged)
 }
 

@@ -80,9 +80,41 @@ func (set *SpanSet) Add(s Span) {
 	*set = slices.Replace(spans, first, last, s)
 }
 
+// Remove takes one key out of the set. It too moves all later spans.
+func (set *SpanSet) Remove(key []byte) {
+	if s, ok := set.Find(key); ok {
+		i := set.placeOf(key)
+		*set = slices.Replace(*set, i, i+1, slices.DeleteFunc([]Span{{s.From, key}, {successor(key), s.To}}, Span.Empty)...)
+	}
+}
+
+// Gaps returns the keys of s that the set lacks.
+func (set SpanSet) Gaps(s Span) (gaps SpanSet) {
+	for _, held := range set[set.placeOf(s.From):] {
+		if !s.endsAfter(held.From) {
+			break
+		}
+		if bytes.Compare(s.From, held.From) < 0 {
+			gaps = append(gaps, Span{s.From, held.From})
+		}
+		if s.From = held.To; held.To == nil {
+			return gaps
+		}
+	}
+	if !s.Empty() {
+		gaps = append(gaps, s)
+	}
+	return gaps
+}
+
+// placeOf returns how many spans end at or before key.
+func (set SpanSet) placeOf(key []byte) int {
+	return sort.Search(len(set), func(i int) bool { return set[i].endsAfter(key) })
+}
+
 // Find returns the span that holds key.
 func (set SpanSet) Find(key []byte) (Span, bool) {
-	i := sort.Search(len(set), func(i int) bool { return set[i].endsAfter(key) })
+	i := set.placeOf(key)
 	if i == len(set) || bytes.Compare(key, set[i].From) < 0 {
 		return Span{}, false
 	}

@@ -43,5 +43,6 @@
 | [ordered-stream-waits-during-an-upgrade](ordered-stream-waits-during-an-upgrade.md) | During an upgrade, a stream that keeps its order waits behind a huge expiry | open |
 | [repeated-deletions-walk-dead-keys](repeated-deletions-walk-dead-keys.md) | A transaction that deleted one large range many times stopped all writes | fixed |
 | [large-deletion-is-not-logged](large-deletion-is-not-logged.md) | A large deletion was not logged if its reply was lost, nor a revocation at a partial replica | fixed |
-| [nested-transactions-cost-leases](nested-transactions-cost-leases.md) | Transactions that nested very many empty ones cost short leases | fixed |
+| [nested-transactions-cost-leases](nested-transactions-cost-leases.md) | Transactions that nested very many operations cost short leases | fixed |
+| [each-step-walks-its-whole-request](each-step-walks-its-whole-request.md) | Each step of a transaction walked the whole request | fixed |
 | [many-counts-in-a-write-lose-its-reply](many-counts-in-a-write-lose-its-reply.md) | A transaction of many puts and counts was applied, and its reply was lost | fixed |

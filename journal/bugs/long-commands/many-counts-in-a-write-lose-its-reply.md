@@ -8,8 +8,10 @@
 
 **Cause.** A count in a write's reply takes all later changes off the index's total. Each count walked them anew.
 
-**Fix.** A count tries that walk and a walk of its own range in turn, with a growing allowance of steps, so it costs a few times the shorter one. That alone left 16,384 counts of the whole prefix as slow as before (etcd 3.7.4 times out on those too). So a count of the same range as the one before it now walks only the changes between the two. It also reuses the index's total, which walks the changes that are not yet in the file: without that it still took 4 to 7 s on busy cores.
+**Fix.** A count tries that walk and a walk of its own range in turn, with a growing allowance of steps, so it costs a few times the shorter one. That alone left 16,384 counts of the whole prefix as slow as before (etcd 3.7.4 times out on those too). So a reply with several counts counts the keys between the ends of their ranges once, and then follows the transaction's changes (`state/running.go`).
 
-**Cost.** A count whose range and later changes are both long takes a few times more steps than one walk. Many thousands of counts that alternate between large ranges can still outlast the time for a reply.
+**Failed try.** Going on from the count before helped only while the range stayed the same.
 
-**Tests.** `TestCountsBetweenManyPutsAreExactAndTakeFewSteps`.
+**Cost.** A count whose range and later changes are both long takes a few times more steps than one walk. Counts at a past revision still each walk their range.
+
+**Tests.** `TestCountsBetweenManyPutsAreExactAndTakeFewSteps` and `TestCountsOfManyLargeRangesBetweenPutsTakeFewSteps`.

@@ -8,8 +8,11 @@
 
 **Cause.** Each deletion walked the keys that the first had left dead. `Expansion`, which weighs a write at each replica on its way, stopped only for live keys, so it had no bound over dead ones.
 
-**Fix.** From cluster version 5, a deletion is passed over if the transaction has emptied its range of 1,000 keys or more, and put none there since. It needs the version because the walk counts towards where a step ends. `Expansion` gives up after 524,288 visits, and calls the write heavy.
+**Fix.** From cluster version 5, a deletion leaves out whatever parts of its range the transaction has already emptied, but for keys that it has put there since. It needs the version because the walk counts towards where a step ends. `Expansion` gives up after 524,288 visits, and calls the write heavy.
 
-**Test.** `TestDeletingALargeRangeAgainTakesNoMoreSteps` took 36 steps against 6 without the fix, and `TestWeighingDeletionsOfDeadKeysIsBounded` 1.6 s against 41 ms.
+**Failed try.** The first fix passed over a deletion only if an earlier one had removed 1,000 keys of the same range. A model-run test of it sent the transaction when the keys were dead already, and writes stopped for 23 to 58 s. They now stop for 0.2 s.
+Going by the length of the walk would not do either: replicas sweep at their own pace, so only the request can decide.
 
-**What is left.** Many comparisons of one large range still each walk it, while other writes wait.
+**Tests.** `TestDeletingALargeRangeAgainTakesNoMoreSteps`, `TestDeletingARangeOfDeadKeysAgainTakesNoMoreSteps` and `TestWeighingDeletionsOfDeadKeysIsBounded`.
+
+**What is left.** Many comparisons of one large range still each walk it, while other writes wait. A transaction forgets what it has emptied after 4,096 separate ranges.
