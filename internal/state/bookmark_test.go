@@ -118,7 +118,7 @@ func TestDeletionAroundAnEmptiedRangeGoesOnWhereItSpilled(t *testing.T) {
 	same(t, "keys left", n.count(), 0)
 }
 
-// Promises: size-4, api-1.
+// Promises: size-4.
 func TestTransactionThatIsLongToDecodeBeginsAJob(t *testing.T) {
 	n := newNode(t)
 	n.upgrade()
