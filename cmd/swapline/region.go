@@ -36,7 +36,15 @@ func (c regionClient) order(ctx context.Context, order region.Order) (region.Rep
 	name, password, _ := strings.Cut(c.User, ":")
 	request := admin.RegionOrder{Order: order, User: name, Password: []byte(cmp.Or(c.Password, password))}
 	c.User, c.Password = "", ""
-	return ask(ctx, c.rootClient, admin.Region, request)
+	if order.Verb != region.Force {
+		return ask(ctx, c.rootClient, admin.Region, request)
+	}
+	report, err := ask(ctx, c.rootClient, admin.ForceRegion, request)
+	if errors.Is(err, errEarlierRelease) {
+		err = fmt.Errorf("%w, which knows no --give-up and would go without any replica that is silent: "+
+			"start one of the standby's replicas on this build, which needs no primary, and give its endpoint", err)
+	}
+	return report, err
 }
 
 // await shows progress until a report that is no older than the order's is done.
@@ -162,7 +170,7 @@ type regionPromoteCommand struct {
 func (c *regionPromoteCommand) Run(ctx context.Context) error {
 	order := region.Order{Verb: region.Promote, Region: c.Region, GiveUp: c.GiveUp, DryRun: c.DryRun}
 	if c.Force {
-		order.Verb, order.DryRun = region.Force, true
+		order.Verb = region.Force
 	} else if len(c.GiveUp) > 0 {
 		return errors.New("--give-up needs --force: for a planned switch, register the standby without those replicas")
 	}
@@ -172,11 +180,6 @@ func (c *regionPromoteCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w. A planned switch needs a leader: if the primary is lost, see --force", err)
 	} else if err != nil {
 		return err
-	}
-	if c.Force {
-		if report, err = c.confirm(ctx, order, report); err != nil {
-			return err
-		}
 	}
 	if report.Loss != nil {
 		printLoss(*report.Loss)
@@ -189,22 +192,6 @@ func (c *regionPromoteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return printRegions(report)
-}
-
-// confirm judges the dry run with which each forced promotion begins, since the fourth release knows no --give-up.
-// It then gives the order, if the operator wants more than that.
-func (c *regionPromoteCommand) confirm(ctx context.Context, order region.Order, tried region.Report) (region.Report, error) {
-	if tried.Loss != nil {
-		if names := tried.Loss.Unbidden(c.GiveUp); len(names) > 0 {
-			return tried, fmt.Errorf("%q would take no part, and may have writes after revision %d, which the others lack: "+
-				"start each, or to go on and lose those, name it in --give-up", names, tried.Loss.Revision)
-		}
-	}
-	if c.DryRun || tried.Loss == nil {
-		return tried, nil
-	}
-	order.DryRun = false
-	return c.order(ctx, order)
 }
 
 func printLoss(loss region.Loss) {

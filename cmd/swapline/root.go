@@ -25,6 +25,9 @@ import (
 // askPause follows a call that one replica could not take.
 const askPause = 100 * time.Millisecond
 
+// searchTime is how long a call that an earlier release lacks goes round the endpoints, in search of an upgraded replica.
+const searchTime = 2 * time.Second
+
 var errEarlierRelease = errors.New("the replica that answered has an earlier release")
 
 // rootLogin has the flags with which a command proves the root role.
@@ -64,14 +67,15 @@ func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Met
 // untilAnswered repeats a call for as long as its error may pass.
 func untilAnswered[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	var earlier error
-	for {
+	for began := time.Now(); ; {
 		result, err := call()
 		if status.Code(err) == codes.DeadlineExceeded && earlier != nil { // that may say what to do
 			return result, status.Errorf(codes.DeadlineExceeded, "%v, and before that: %v", inWords(err), inWords(earlier))
 		}
 		earlier = err
 		passing := status.Code(err) == codes.Unavailable && !errors.Is(err, state.ErrNotUpgraded) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
-		if !passing || !wait.Sleep(ctx, askPause) {
+		searching := status.Code(err) == codes.Unimplemented && time.Since(began) < searchTime
+		if !passing && !searching || !wait.Sleep(ctx, askPause) {
 			return result, err
 		}
 	}

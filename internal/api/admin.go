@@ -15,6 +15,7 @@ type adminService struct {
 func (s adminService) register(registrar *rpc.Server) {
 	registrar.RegisterService(admin.Service(
 		admin.Region.Handle(s.region),
+		admin.ForceRegion.Handle(s.region),
 		admin.RevisionAt.Handle(s.revisionAt),
 		admin.Top.Handle(newSampler(s.server, registrar).top),
 		admin.ListEndpoints.Handle(s.listEndpoints),

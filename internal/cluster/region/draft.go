@@ -32,9 +32,6 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 			if loss.Absent = append(loss.Absent, m.Name); !named {
 				doubt = cmp.Or(doubt, d.whyNotWithout(m.Name, r))
 			}
-			if r.Empty {
-				loss.Empty = append(loss.Empty, m.Name)
-			}
 			continue
 		}
 		if r.SetAside > d.reach() {

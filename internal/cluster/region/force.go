@@ -22,13 +22,6 @@ type Loss struct {
 	Silence time.Duration `json:"silence,omitempty"`
 	// Absent names its replicas that take no part. They may have more.
 	Absent []string `json:"absent,omitempty"`
-	// Empty names those of them that have shown that they have no data. The fourth release names none.
-	Empty []string `json:"empty,omitempty"`
-}
-
-// Unbidden returns the absent replicas that may have data, and were not given up. Only the fourth release goes without such.
-func (l Loss) Unbidden(giveUp []string) []string {
-	return those(l.Absent, func(name string) bool { return !slices.Contains(giveUp, name) && !slices.Contains(l.Empty, name) })
 }
 
 // force has the replicas of this region that answer found a cluster, unless it is a dry run. There is no loss if one has been founded.

@@ -69,22 +69,33 @@ func startRegionsInAnUpgrade(t *testing.T, old ...int) *regions {
 	}})
 }
 
+// That release leaves out whichever replica is silent at the instant of the order, whatever a dry run has shown.
+//
 // Promises: region-2.
-func TestForcedPromotionOfTheFourthReleaseNeedsGiveUp(t *testing.T) {
+func TestCommandGivesTheFourthReleaseNoForcedPromotion(t *testing.T) {
 	s := startRegionsInAnUpgrade(t, 3, 4, 5)
-	s.loseEastWithOneReplicaAhead()
-	s.refuses(`["replica-4"] would take no part`, s.west[1:], "promote", "west", "--force", asRoot)
-	s.region(s.west[1:], "promote", "west", "--force", "--give-up=replica-4")
+	ahead := s.loseEastWithOneReplicaAhead()
+	s.run(ahead)
+	s.refuses("start one of the standby's replicas on this build", s.west, "promote", "west", "--force", asRoot)
+	ahead.Kill()
+	s.refuses("start one of the standby's replicas on this build", s.west[1:], "promote", "west", "--force", asRoot)
+
+	upgraded := s.west[2]
+	s.must(upgraded.Terminate(s.within(patience)))
+	s.must(upgraded.StartWith(nil, []string{"BUILD=" + clustertest.Binary(t)}))
+	s.refuses(`"replica-4"`, s.west, "promote", "west", "--force", asRoot)
+	s.region(s.west, "promote", "west", "--force", "--give-up=replica-4")
 	s.expectKeys(s.app(s.west[1:]))
 }
 
-// A replica can fall silent after the command's dry run, and the released command makes none.
+// The released command gives its order to any replica.
 //
 // Promises: region-2.
 func TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut(t *testing.T) {
 	s := startRegionsInAnUpgrade(t, 5)
 	ahead := s.loseEastWithOneReplicaAhead()
-	s.refuses(`the endpoint of "replica-5"`, s.west[2:], "promote", "west", "--force", "--give-up=replica-4", "--timeout=5s", asRoot)
+	s.command = clustertest.FourthRelease(t)
+	s.refuses(`the endpoint of "replica-5"`, s.west[2:], "promote", "west", "--force", "--timeout=5s", asRoot)
 	s.run(ahead)
 	s.region(s.west[2:], "promote", "west", "--force")
 	s.expectKeys(s.app(s.west), "/app/late")

@@ -33,6 +33,8 @@ const asRoot = "--user=root:SECRET"
 type regions struct {
 	*stage
 	east, west []*node
+	// command is the build that the operator runs.
+	command string
 	// givenUp counts the times that a client has stopped renewing a lease.
 	givenUp atomic.Int64
 }
@@ -62,7 +64,7 @@ func startRegionsWith(t *testing.T, options cluster.Options) *regions {
 		}
 		return flags
 	}
-	s.stage = layOut(t, options)
+	s.stage, s.command = layOut(t, options), clustertest.Binary(t)
 	id, s.east = s.initStore(s.Node(0)), s.Nodes()
 	s.must(s.StartAll())
 	s.whole(s.east...)
@@ -92,7 +94,7 @@ func (s *regions) connect() {
 
 func (s *regions) tryRegion(at []*node, args ...string) (string, error) {
 	args = slices.Concat([]string{"region"}, args, []string{"--cacert", s.CAFile(), "--endpoints", strings.Join(urlsOf(at, clientURL), ",")})
-	output, err := exec.CommandContext(s.within(patience), clustertest.Binary(s.t), args...).CombinedOutput()
+	output, err := exec.CommandContext(s.within(patience), s.command, args...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, output)
 	}
