@@ -69,7 +69,7 @@ func (s situation) silent() (readers []state.ReadReplica) {
 		readers = slices.DeleteFunc(s.listed().ReadReplicas, func(r state.ReadReplica) bool { return isAmong(r.URL, founders) && isAmong(r.URL, converted) })
 	}
 	for _, url := range s.disk.Seed.WaitFor {
-		if !isAmong(url, founders) { // a founder is heard as such
+		if !isAmong(url, founders) { // see awaitedFounders
 			readers = append(readers, state.ReadReplica{URL: url})
 		}
 	}
@@ -77,6 +77,22 @@ func (s situation) silent() (readers []state.ReadReplica) {
 		_, heard := s.claims[r.URL]
 		return heard
 	})
+}
+
+// awaitedFounders names those that are at a URL in --wait-for, and so must show a disk with data.
+func (s situation) awaitedFounders() []string {
+	return slices.DeleteFunc(names(s.founders()), func(name string) bool {
+		return !peer.Overlap(s.founders()[name], s.disk.Seed.WaitFor) && (name != s.Name || !peer.Overlap(s.PeerURLs, s.disk.Seed.WaitFor))
+	})
+}
+
+// givesUp reports whether the operator has given up the replica that made a claim.
+func (s situation) givesUp(c Claim) bool {
+	if c.Member != "" {
+		return s.named(c.Member, c.URL)
+	}
+	return s.disk.Seed.GiveUpReadReplicas || s.named(c.URL) ||
+		slices.ContainsFunc(s.listed().ReadReplicas, func(r state.ReadReplica) bool { return r.URL == c.URL && s.named(r.Name) })
 }
 
 func isAmong(url string, urls []string) bool { return peer.Overlap([]string{url}, urls) }

@@ -72,3 +72,22 @@ func TestFounderAtAReadReplicasAddressSpeaksOnlyForItsOwnDisk(t *testing.T) {
 		}
 	}
 }
+
+// Promises: restore-3.
+func TestBlankFounderIsNotTheReplicaInWaitFor(t *testing.T) {
+	awaiting := func(name string) trait { return told(datadir.Absentees{WaitFor: []string{urlOf(name)}}) }
+	for name, row := range map[string]struct {
+		a, b    trait
+		unheard bool
+	}{
+		"another founder is blank": {both(accepted(9), awaiting("b")), acceptedEmpty, true},
+		"only that one was told":   {accepted(9), both(acceptedEmpty, awaiting("b")), true},
+		"it has data":              {both(accepted(9), awaiting("b")), accepted(8), false},
+		"it has given way":         {both(accepted(9), awaiting("b")), both(acceptedEmpty, doubted), false},
+		"it is the best":           {both(accepted(9), awaiting("a")), both(acceptedEmpty, awaiting("a")), false},
+	} {
+		if got := decide(among(row.a, row.b, acceptedEmpty)); strings.Contains(fmt.Sprint(got.why), "--wait-for") != row.unheard {
+			t.Errorf("%s: got %s (%v)", name, got.step, got.why)
+		}
+	}
+}

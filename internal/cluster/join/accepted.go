@@ -39,6 +39,12 @@ func requireAllHeard(best NodeStatus, founders []NodeStatus) error {
 			return notYetf("%q has not heard from %d of the read replicas, such as %s, and they may have writes that every founder lacks. "+
 				"Start them, or accept again with --give-up NAME or --give-up-read-replicas%s", s.Name, s.Unheard, s.FirstUnheard, s.ambiguity())
 		}
+		for _, f := range founders {
+			if slices.Contains(s.AwaitedFounders, f.Name) && !f.hasData() && !f.HasDoubted { // one that has given way has set its disk aside
+				return notYetf("%q was accepted with a --wait-for that has the peer URL of %q, whose disk is empty: "+
+					"start the disk that you meant at that URL, or accept again without it", s.Name, f.Name)
+			}
+		}
 	}
 	return nil
 }
@@ -60,7 +66,11 @@ func requireClaimsMet(best NodeStatus, claims []Claim) error {
 	var ahead *Claim
 	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
 		switch is := epoch.Rank(best.history(), c.history()); {
+		case c.inheritedBy(best.Origin, best.history()):
 		case c.precedes(best.Origin, best.history()):
+			return notYetf("the cluster of %q was restored or accepted from cluster %x, and %s has later entries of that one, at %s: "+
+				"to keep only the founder's data, accept the founders again with --give-up %s, or --give-up-read-replicas; "+
+				"if the earlier cluster is the one that went on, %s", best.Name, c.Cluster, c.who(), c.reach(), c.URL, c.howToKeep())
 		case c.otherThan(best.Origin): // terms and indexes say nothing across clusters
 			return notYetf("%s has the data of cluster %x at %s, and %q that of cluster %x at revision %d, as when one has missed a restore: "+
 				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)

@@ -69,16 +69,24 @@ func (c Claim) covers(other Claim) bool {
 func (c Claim) otherThan(cluster uint64) bool { return c.Cluster != 0 && c.Cluster != cluster }
 
 // precedes reports whether the cluster with this history was founded from the data of the claim's.
-// The operator who did that has already given up the rest of it.
+// Nothing says which of the two clients have used since.
 func (c Claim) precedes(cluster uint64, history epoch.History) bool {
-	founding := func(h epoch.History, cluster uint64) int {
-		return max(slices.IndexFunc(h.Epochs, func(e epoch.Epoch) bool { return e.ID == cluster }), 0)
-	}
 	if !c.otherThan(cluster) {
 		return false
 	}
-	inherited, theirOwn := history.Epochs[:founding(history, cluster)], c.History.Epochs[founding(c.History, c.Cluster):]
+	inherited, theirOwn := history.Epochs[:foundingOf(history, cluster)], c.History.Epochs[foundingOf(c.History, c.Cluster):]
 	return slices.ContainsFunc(inherited, func(e epoch.Epoch) bool { return e.ID != 0 && slices.ContainsFunc(theirOwn, e.Is) })
+}
+
+// inheritedBy reports whether that cluster was founded from all of the claim's entries.
+func (c Claim) inheritedBy(cluster uint64, history epoch.History) bool {
+	last := c.History.Last
+	return c.precedes(cluster, history) && last < history.Epochs[foundingOf(history, cluster)].First && history.At(last).Is(c.History.Newest())
+}
+
+// foundingOf returns the place of a cluster's first epoch in its history.
+func foundingOf(h epoch.History, cluster uint64) int {
+	return max(slices.IndexFunc(h.Epochs, func(e epoch.Epoch) bool { return e.ID == cluster }), 0)
 }
 
 func (c Claim) who() string {
@@ -177,7 +185,9 @@ func (s situation) claimsOnFile() []Claim {
 		case c.Last.Index == 0, s.founders()[c.Member] != nil: // a founder speaks for itself
 		case !c.otherThan(s.file.cluster):
 			own = append(own, c)
-		case !stranger && !c.precedes(s.file.cluster, s.disk.Accepted):
+		case stranger, c.inheritedBy(s.file.cluster, s.disk.Accepted):
+		case c.precedes(s.file.cluster, s.disk.Accepted) && s.givesUp(c): // it may have to go on serving its own cluster
+		default:
 			others = append(others, c)
 		}
 	}

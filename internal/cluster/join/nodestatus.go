@@ -73,6 +73,8 @@ type NodeStatus struct {
 	// Unheard counts the read replicas that an accepted disk waits for, and FirstUnheard names one.
 	Unheard      int    `json:",omitempty"`
 	FirstUnheard string `json:",omitempty"`
+	// AwaitedFounders names those that are at a URL in its --wait-for.
+	AwaitedFounders []string `json:",omitempty"`
 	// Converted has the peer URLs of the read replicas whose disks it knows to have become founders'.
 	Converted []string `json:",omitempty"`
 	// SharedNames has the names that it was told to give up and that several replicas have, with their peer URLs.
@@ -125,6 +127,7 @@ func (s situation) nodeStatus() NodeStatus {
 	}
 	own.History, own.Disputed, own.LeftOut = s.disk.Accepted, s.disk.Dispute != nil, s.leftOut()
 	own.SharedNames, own.TakesClaims = s.sharedNames(), own.hasData() && !s.disk.Promoting()
+	own.AwaitedFounders = s.awaitedFounders()
 	if claims := s.claimsOnFile(); len(claims) > 0 {
 		own.Claim = &claims[len(claims)-1]
 	}

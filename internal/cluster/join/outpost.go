@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -47,14 +48,15 @@ func (o *Outpost) Run(ctx context.Context) {
 		met   bool
 		tried time.Time
 	)
+	_, setAside := o.store.Dir.SetAsideWithData()
 	for pause := outpostRest; wait.Sleep(ctx, pause); {
 		pause = outpostRest
-		switch {
-		case o.store.Applier.Applied() == 0:
-		case o.Orphaned(), o.standsAsAccepted() && !o.Current(): // accepted disks look like voters without a leader
+		switch blank := o.store.Applier.Applied() == 0; {
+		case blank && !setAside:
+		case !blank && (o.Orphaned() || o.standsAsAccepted() && !o.Current()): // accepted disks look like voters without a leader
 			o.object(ctx)
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
-		case !met && !o.Current(): // its voters may have been accepted, and know nothing of it
+		case blank, !met && !o.Current(): // its voters may have been accepted, and know nothing of it
 			o.claim(ctx, o.askVoters(ctx))
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
 		case !met && time.Since(tried) > meetingPause && o.Current():
@@ -131,7 +133,7 @@ func (o *Outpost) standsAsAccepted() bool {
 
 // claim tells accepted disks what this read replica has. Those of earlier releases hear it only if it was accepted too.
 func (o *Outpost) claim(ctx context.Context, answers []answer) {
-	if o.store.Partial() {
+	if o.store.Partial() || !slices.ContainsFunc(answers, func(a answer) bool { return a.Accepted }) {
 		return
 	}
 	own, notices := o.ownClaim(), map[string]contest{}
@@ -146,9 +148,6 @@ func (o *Outpost) claim(ctx context.Context, answers []answer) {
 // serveClaim answers a founder.
 func (o *Outpost) serveClaim(_ context.Context, _ peer.Identity, request []byte) ([]byte, error) {
 	own := o.ownClaim()
-	if own.Last.Index == 0 {
-		own = o.claimSetAside(own)
-	}
 	if string(request) == withListing {
 		file, err := summarize(o.store)
 		if err != nil {
@@ -166,7 +165,7 @@ func (o *Outpost) ownClaim() Claim {
 	mark := view.Mark()
 	own := Claim{Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0], Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster}
 	if mark.Index == 0 {
-		return own
+		return o.claimSetAside(own)
 	}
 	return own.of(o.store.History(), mark)
 }
