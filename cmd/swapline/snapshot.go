@@ -66,7 +66,7 @@ type snapshotRestoreCommand struct {
 	lastState
 	missingWrites
 	beforeTheCut
-	Until         *string `placeholder:"POINT" help:"For an archive: a revision, or a time such as 2027-01-06T15:04:05Z (default: its newest point)."`
+	Until         *string `placeholder:"POINT" help:"For an archive: a revision, a time such as 2027-01-06T15:04:05Z, or the name of the last file to restore (default: its newest point)."`
 	BumpRevision  uint64  `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool    `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 	AheadOfClock  bool    `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`

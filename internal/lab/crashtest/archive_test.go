@@ -19,6 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/node/archive"
+	"github.com/swapline/swapline/internal/storage/vfs"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
@@ -119,6 +120,9 @@ func attackArchive(t *testing.T, p point, b blow) {
 		r.must(disk.PowerCut())
 		inspect()
 	}
+	lock, err := vfs.Lock(dir) // in place of its replica, which would mend the archive
+	r.must(err)
+	defer lock.Close()
 	output, err := exec.CommandContext(t.Context(), binary(t), "snapshot", "restore", dir, "--data-dir", filepath.Join(t.TempDir(), "data")).CombinedOutput()
 	if err != nil || !strings.Contains(string(output), fmt.Sprintf("Restored revision %d ", written)) {
 		t.Errorf("restoring revision %d gave %v and %s", written, err, output)

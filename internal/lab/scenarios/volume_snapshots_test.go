@@ -4,12 +4,9 @@ package scenarios
 
 import (
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
@@ -59,15 +56,5 @@ func TestFreshVolumeSnapshotOfAnArchiveNeedsAPoint(t *testing.T) {
 	a.KillAll()
 	a.must(volume.RollBackVolume())
 
-	restored := &stage{Cluster: clustertest.New(t, cluster.Options{Size: 1}), t: t}
-	var fault error
-	if output, err := a.swapline("snapshot", "restore", a.dir, "--data-dir", filepath.Join(t.TempDir(), "data")); err == nil {
-		n := restored.Node(0)
-		restored.restore(n, a.dir)
-		restored.run(n)
-		fault = restored.lossOf(n, "saved", "after the picture")
-	} else if !strings.Contains(output, "--until") {
-		t.Fatalf("the restore gave %v: %s", err, output)
-	}
-	knownbug.Fails(t, fault)
+	a.refused("may be a snapshot")
 }

@@ -56,6 +56,9 @@ func (o operator) checkArchive() {
 		o.must(errors.Join(errors.New("a restore with no target did not refuse a copy as one"), err))
 	}
 	o.must(hideCopying(dir))
+	lock, err := vfs.Lock(dir) // as its replica does
+	o.must(err)
+	defer lock.Close()
 	if reached := o.restoreNewest(dir, archive.Target{}, last.revision); reached.Index != newest.To.Index {
 		o.must(fmt.Errorf("a restore with no target ends at entry %d, and the archive at %d", reached.Index, newest.To.Index))
 	}

@@ -44,6 +44,9 @@ func fixture(t *testing.T) (dir string, files catalog) {
 	files, err := list(dir)
 	must(t, err)
 	must(t, head{files[len(files)-1], time.Now()}.write(dir))
+	lock, err := vfs.Lock(dir) // as its replica does
+	must(t, err)
+	t.Cleanup(func() { must(t, lock.Close()) })
 	return dir, files
 }
 
@@ -217,6 +220,7 @@ func TestACopyThatMayLackItsNewestFilesNeedsAPoint(t *testing.T) {
 	for problem, harm := range map[string]func(dir string, newest file) error{
 		"lacks its newest files":  func(dir string, newest file) error { return os.Remove(filepath.Join(dir, newest.name())) },
 		"lacks the file 0-newest": func(dir string, _ file) error { return os.Remove(filepath.Join(dir, headName)) },
+		"may be a snapshot":       func(dir string, _ file) error { return os.Remove(filepath.Join(dir, "lock")) },
 		"is damaged":              func(dir string, _ file) error { return os.Truncate(filepath.Join(dir, headName), 20) },
 		"may be a copy":           func(dir string, newest file) error { return head{newest, time.Now().Add(-time.Hour)}.write(dir) },
 	} {
@@ -283,6 +287,12 @@ func TestABaseWithAJobInItRestoresNoLaterRevisionThanWasAskedFor(t *testing.T) {
 }
 
 func TestThePointThatARefusalOffersHasWhatChangedAfterTheLastRevision(t *testing.T) {
+	t.Run("the replica was current", func(t *testing.T) { requireOfferOfALateRole(t, 0) })
+	t.Run("it had lost touch", func(t *testing.T) { requireOfferOfALateRole(t, 2*confirmedFor) })
+}
+
+// requireOfferOfALateRole adds a role, which arrives this long after the time in its file's name.
+func requireOfferOfALateRole(t *testing.T, delay time.Duration) {
 	dir, files := fixture(t)
 	last := files[len(files)-1]
 	before, err := readChanges(dir, last)
@@ -292,7 +302,8 @@ func TestThePointThatARefusalOffersHasWhatChangedAfterTheLastRevision(t *testing
 	history, entry := before.historyAt(last.end.Index), before.stretches[0].entries[0]
 	entry.Data = slices.Concat(bytes.TrimSuffix(entry.Data, apply.FromLog(entry).Command), []byte(command))
 	last.after, last.end = last.end.Index, Point{last.end.Time.Add(time.Second), last.end.Index + 1, last.end.Revision}
-	data := appendName(appendPoint(appendEntry(appendHeader(nil, history), entry), last.end), last)
+	arrival := Point{last.end.Time.Add(delay), last.end.Index, last.end.Revision}
+	data := appendName(appendPoint(appendEntry(appendHeader(nil, history), entry), arrival), last)
 	must(t, errors.Join(os.WriteFile(filepath.Join(dir, last.name()), sealed(data), 0o600), head{last, time.Now().Add(-time.Hour)}.write(dir)))
 
 	_, refusal := restore(t, dir, "")
@@ -300,7 +311,7 @@ func TestThePointThatARefusalOffersHasWhatChangedAfterTheLastRevision(t *testing
 	offered, _, _ := strings.Cut(advice, " ")
 	target, err := ParseTarget(offered)
 	must(t, err)
-	if got, err := Restore(t.Context(), dir, t.TempDir(), target, backup.Options{}, new(Progress)); got != last.end {
+	if got, err := Restore(t.Context(), dir, t.TempDir(), target, backup.Options{}, new(Progress)); got != arrival {
 		t.Errorf("--until %s gave entry %d and %v, want entry %d", offered, got.Index, err, last.end.Index)
 	}
 }

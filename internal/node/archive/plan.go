@@ -15,6 +15,7 @@ import (
 
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // checkers is how many files are read at a time.
@@ -26,17 +27,22 @@ var errForeign = errors.New("it is of another history than the files before it")
 type Target struct {
 	revision int64
 	time     time.Time
+	// through is the file at whose end the point is.
+	through file
 	// last has the era and the end of the newest point, once those are known. Its time is that of the last file of changes.
 	last file
 }
 
-// ParseTarget reads a revision, or a time with its zone.
+// ParseTarget reads a revision, a time with its zone, or the name of an archive's file.
 func ParseTarget(text string) (Target, error) {
 	if revision, err := strconv.ParseInt(text, 10, 64); err == nil && revision > 0 {
 		return Target{revision: revision}, nil
 	}
 	if when, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)); err == nil && !when.IsZero() {
 		return Target{time: when}, nil
+	}
+	if f, ok := parseName(text); ok {
+		return Target{through: f}, nil
 	}
 	return Target{}, fmt.Errorf("%q is neither a revision nor a time with its zone: write 1234, 2027-01-06T15:04:05Z or 2027-01-06T16:04:05+01:00", text)
 }
@@ -47,6 +53,8 @@ func (t Target) String() string {
 		return fmt.Sprint("revision ", t.revision)
 	case !t.time.IsZero():
 		return t.time.UTC().Format(time.RFC3339Nano)
+	case t.through.kind != "":
+		return t.through.name()
 	}
 	return "its newest point"
 }
@@ -58,6 +66,8 @@ func (t Target) compare(p Point) int {
 		return cmp.Compare(p.Revision, t.revision)
 	case !t.time.IsZero():
 		return p.Time.Compare(t.time)
+	case t.through.kind != "":
+		return cmp.Compare(p.Index, t.through.end.Index)
 	}
 	return -1
 }
@@ -66,7 +76,7 @@ func (t Target) reachedBy(c chain) bool {
 	if t.last.kind != "" {
 		return c[0].sameEra(t.last) && c.end().Index >= t.last.end.Index && !c.end().Time.Before(t.last.end.Time)
 	}
-	return t.compare(c.end()) >= 0
+	return t.compare(c.end()) >= 0 && (t.through.kind == "" || c[0].sameEra(t.through))
 }
 
 func (c catalog) newest() (t Target) {
@@ -203,6 +213,8 @@ func (r *reading) requireClear(t Target, links chain) error {
 		return r.offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
 	} else if t == (Target{}) && isCopy(r.dir) {
 		return r.offer("it is a copy, so it may lack later files", links)
+	} else if t == (Target{}) && !vfs.Locked(r.dir) { // a snapshot of the volume has all but the lock
+		return r.offer("no replica is archiving to it, so it may be a snapshot that lacks later files", links)
 	}
 	// Two replicas that archive one cluster have the same revisions.
 	others := r.files.without(func(f file) bool {
@@ -218,16 +230,17 @@ func (r *reading) requireClear(t Target, links chain) error {
 	return nil
 }
 
-// offer names a chain's end by its time and by its revision, each unless it would mean another point or be refused.
-// The revision may be far older than the last entry.
+// offer names a chain's end by its time, or by its file if the time would mean another point: entries can
+// arrive after the last time at which the replica was known to be current. It adds the revision, which may be far older than the last entry.
 func (r *reading) offer(problem string, nearest chain) error {
 	end := nearest.end()
-	byTime, byRevision := Target{time: end.Time}, Target{revision: end.Revision}
-	advice := fmt.Sprint("pass --until ", end.Revision)
-	if links, reaches := r.intact().cover(byRevision); reaches && byRevision.passedBy(links) {
-		advice = fmt.Sprint("pass --until ", byTime)
-	} else if links, reaches := r.intact().cover(byTime); reaches && links.last() == nearest.last() && !r.outlines[links.last()].outrunsName {
-		advice = fmt.Sprintf("pass --until %v for all of it. To leave out the changes to users, roles, quotas and leases since that revision, %s", byTime, advice)
+	whole, byRevision := Target{time: end.Time}, Target{revision: end.Revision}
+	if links, reaches := r.intact().cover(whole); !reaches || links.last() != nearest.last() || r.outlines[links.last()].outrunsName {
+		whole = Target{through: nearest.last()}
+	}
+	advice := fmt.Sprint("pass --until ", whole)
+	if links, reaches := r.intact().cover(byRevision); !reaches || !byRevision.passedBy(links) {
+		advice += fmt.Sprint(" for all of it. To leave out the changes to users, roles, quotas and leases since that revision, pass --until ", end.Revision)
 	}
 	return fmt.Errorf("%s. The last point that can be restored is %v: %s", problem, end, advice)
 }

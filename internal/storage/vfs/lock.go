@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const lockName = "lock"
+
 // Lock locks a file, which earlier releases and other NFS clients see. Since that
 // can be deleted or moved, it also locks the directory, where the file system can.
 func (kernel) Lock(dir string) (io.Closer, error) {
@@ -22,7 +24,7 @@ func (kernel) Lock(dir string) (io.Closer, error) {
 	if err := flock(folder); errors.Is(err, ErrLocked) {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", dir, err), folder.Close())
 	}
-	file, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, fileMode)
+	file, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, fileMode)
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
@@ -77,4 +79,14 @@ func flock(f *os.File) error {
 		return ErrLocked
 	}
 	return err
+}
+
+// Locked reports whether some process holds [Lock] on a directory of the kernel's. It writes nothing, so the volume may be read-only.
+func Locked(dir string) bool {
+	file, err := os.Open(filepath.Join(dir, lockName))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
 }
