@@ -84,7 +84,7 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 }
 
 func (r *Replica) runRaft(ctx context.Context) error {
-	if err := r.regions.Vet(ctx); err != nil {
+	if err := r.regions.Vet(ctx, r.config.Follow); err != nil {
 		return err
 	}
 	err := r.node.Run(ctx)
@@ -96,7 +96,7 @@ func (r *Replica) runRaft(ctx context.Context) error {
 
 // runFollower feeds a read replica, which meanwhile watches for an empty store in its voters' places.
 func (r *Replica) runFollower(ctx context.Context) error {
-	if err := r.regions.Vet(ctx); err != nil {
+	if err := r.regions.Vet(ctx, r.config.Follow); err != nil {
 		return err
 	}
 	var watching sync.WaitGroup

@@ -7,6 +7,7 @@
 //  1. A planned switch stays within one raft group, so no crash or repetition lets two regions take writes.
 //  2. Nobody is told to yield. A replica asks those that its own log has registered, and judges their answers (yield.go).
 //     Only a read replica with no log, and so nothing to lose, goes by its settings. One with no record asks its voters (orphan.go).
+//     A voter whose log has lost the registration needs proof that it once had it (forgotten.go).
 //  3. A replica that yields keeps its disk.
 package region
 
@@ -60,6 +61,8 @@ type Agent struct {
 	// reachesStandby is what a member's last patrol found.
 	reachesStandby atomic.Bool
 	diskTrials     chan chan<- error
+	// successor is the peer URL of the last member of a promoted cluster to have asked for a card.
+	successor atomic.Pointer[string]
 }
 
 // New registers the agent's calls with the network.
@@ -92,6 +95,11 @@ func (a *Agent) Run(ctx context.Context) {
 			startPatrol()
 		} else if a.Node == nil {
 			lone.step(ctx, working)
+		}
+		if url := a.successor.Swap(nil); url != nil && a.Node != nil && !registers(a.known(), *url) {
+			if why := a.recall(ctx, *url); why != nil {
+				a.Stop(why)
+			}
 		}
 		switch {
 		case a.Node != nil:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type card struct {
 	// the directory has data. SetAside is the last index on a disk of this Cluster that was set aside.
 	Empty    bool
 	SetAside uint64
+	// Inherited answers only tellInheritance, and the fourth release does not set it. It is the encoded history that the Cluster was founded from.
+	Inherited []byte
 }
 
 func (a *Agent) card() (card, error) {
@@ -76,6 +79,11 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 		last, mayHaveData := a.Store.Dir.SetAsideReach(own.Cluster)
 		own.Empty, own.SetAside = own.Applied == 0 && !mayHaveData, last
 	}
+	if string(body) == tellInheritance {
+		own.Inherited = a.inheritance()
+	} else if url, ok := strings.CutPrefix(string(body), askBackAt); ok {
+		a.successor.Store(&url)
+	}
 	return encodeCard(own)
 }
 
@@ -92,13 +100,13 @@ func (a *Agent) survey(ctx context.Context, lists ...[]state.Member) []card {
 	return cardsOf(a.poll(slices.Concat(lists...), func(m state.Member) (card, error) { return a.ask(ctx, m) }))
 }
 
-// poll asks all at once. It takes a card only under the replica's name, and of this store.
+// poll asks all at once. It takes a card only under the replica's name, if that is known, and of this store.
 func (a *Agent) poll(replicas []state.Member, ask func(state.Member) (card, error)) []reply {
 	replies, store := make([]reply, len(replicas)), a.Store.StoreID()
 	var asking sync.WaitGroup
 	for i, m := range replicas {
 		asking.Go(func() {
-			if c, err := ask(m); err == nil && c.Name == m.Name && (c.Store == store || store == 0) {
+			if c, err := ask(m); err == nil && c.Name == cmp.Or(m.Name, c.Name) && (c.Store == store || store == 0) {
 				replies[i].card = c
 			} else {
 				replies[i].err = cmp.Or(err, errStranger)
@@ -114,7 +122,7 @@ func cardsOf(replies []reply) []card {
 }
 
 func (a *Agent) ask(ctx context.Context, m state.Member) (card, error) {
-	return a.askWithin(ctx, cardTimeout, m, nil)
+	return a.askWithin(ctx, cardTimeout, m, a.greeting())
 }
 
 func (a *Agent) askWithin(ctx context.Context, limit time.Duration, m state.Member, request []byte) (_ card, err error) {
@@ -159,6 +167,11 @@ func those[T any](items []T, holds func(T) bool) []T {
 // lists reports whether one of the replicas is at any of these URLs.
 func lists(replicas []state.Member, urls []string) bool {
 	return slices.ContainsFunc(replicas, func(m state.Member) bool { return peer.Overlap(m.PeerURLs, urls) })
+}
+
+// registers reports whether a replica of either region is at any of these URLs.
+func registers(regions state.Regions, urls ...string) bool {
+	return lists(regions.Standby.Replicas, urls) || lists(regions.Primary.Replicas, urls)
 }
 
 func isMajority(count int, of state.Region) bool { return 2*count > len(of.Replicas) }

@@ -17,8 +17,12 @@ import (
 type patrol struct{ *Agent }
 
 // Vet returns why a replica must not start, if it must not. So a region that returns within reach of its successor takes no write.
-func (a *Agent) Vet(ctx context.Context) error {
+// It is given the peer URLs that the settings have for the other region.
+func (a *Agent) Vet(ctx context.Context, others []string) error {
 	regions := a.known()
+	if regions.Standby.Name == "" && a.Node != nil && a.Region != "" {
+		return a.recall(ctx, others...)
+	}
 	if !a.concerned(regions) && !regions.Switching {
 		regions.Primary.Replicas = nil
 	}
@@ -27,7 +31,7 @@ func (a *Agent) Vet(ctx context.Context) error {
 
 // concerned reports whether this replica votes, or may come to.
 func (a *Agent) concerned(regions state.Regions) bool {
-	return a.Node != nil || lists(regions.Standby.Replicas, a.PeerURLs) || lists(regions.Primary.Replicas, a.PeerURLs)
+	return a.Node != nil || registers(regions, a.PeerURLs...)
 }
 
 // glance is the round of a read replica that has an upstream, and may be one of thousands.

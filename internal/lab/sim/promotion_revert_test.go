@@ -3,41 +3,56 @@
 package sim
 
 import (
-	"context"
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/cluster/region"
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
 // Promises: region-2.
 func TestSoleVoterThatIsRevertedToBeforeItsStandbyYieldsToAForcedPromotion(t *testing.T) {
-	playSeeded(t, 1, 1, 1, func(o operator) {
-		r := o.layOutRegions()
-		r.install(torture.Load{})
-		old := r.primary.machines[0]
-		before := old.picture()
-		r.register()
-		kept := r.writeEverywhere()
-		r.crash(old)
-		r.force(r.standby, r.standby.machines)
-		saved := r.requireTakeover(r.standby.machines[0], kept, kept.revision)
+	for name, story := range map[string]struct{ hadAStandby, cutOff, oldSettings bool }{
+		"within reach":                {},
+		"cut off at first":            {cutOff: true},
+		"with its settings":           {oldSettings: true},
+		"to between two standbys":     {hadAStandby: true},
+		"to between two, and cut off": {hadAStandby: true, cutOff: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSeeded(t, 1, 1, 1, func(o operator) {
+				r := o.layOutRegions()
+				r.install(torture.Load{})
+				if story.hadAStandby {
+					r.register()
+					r.order(r.primary.machines, region.Order{Verb: region.Unregister, Region: r.standby.name})
+				}
+				old := r.primary.machines[0]
+				before := old.picture()
+				r.register()
+				kept := r.writeEverywhere()
+				r.crash(old)
+				r.force(r.standby, r.standby.machines)
+				saved := r.requireTakeover(r.standby.machines[0], kept, kept.revision)
 
-		r.must(before.RollBack())
-		old.counters.empty()
-		r.start(old)
-		time.Sleep(10 * yieldTime)
-		var found bool
-		r.await(old, "answer a read", func(ctx context.Context) (err error) {
-			found, err = has(ctx, old, saved)
-			return err
+				r.must(before.RollBack())
+				old.counters.empty()
+				if story.oldSettings {
+					old.config.Follow = nil
+				} else if story.cutOff {
+					r.link(cluster.Link{Cut: cluster.Reset})
+				}
+				r.start(old)
+				if story.cutOff {
+					r.write(old)
+					r.link(cluster.Link{Delay: betweenRegions})
+				}
+				if story.cutOff || story.oldSettings {
+					time.Sleep(yieldTime)
+				}
+				r.read(saved, old)
+			})
 		})
-		var fault error
-		if !found {
-			fault = errors.New("the old primary answers without the new one's write")
-		}
-		knownbug.Fails(t, fault)
-	})
+	}
 }
