@@ -62,7 +62,7 @@ type Storage struct {
 	SnapshotCount           uint64        `placeholder:"N" help:"Trim the log every N entries (default: keep the log by size)."`
 	SnapshotCatchupEntries  *uint64       `placeholder:"N" help:"Entries left after such a trim. A replica further behind needs a snapshot."`
 	WholeFiles              bool          `help:"Fetch all of a snapshot, and take no record from the old file. This is slower, and for measuring the worst case."`
-	CorruptCheckTime        time.Duration `default:"10m" help:"How often replicas compare hashes of their state."`
+	CorruptCheckTime        time.Duration `help:"How often replicas compare hashes of their state (default: every 1 to 10 minutes, by the store's size)."`
 
 	CompactRevisions int64         `kong:"-"`
 	CompactPeriod    time.Duration `kong:"-"`
@@ -101,8 +101,7 @@ func (s *Storage) complete() error {
 	if s.QuotaBackendBytes == 0 {
 		s.QuotaBackendBytes = defaultQuota
 	}
-	s.CorruptCheckTime = cmp.Or(s.CorruptCheckTime, defaultInterval)
-	return errors.Join(checkInterval("corrupt-check-time", s.CorruptCheckTime), s.parseRetention())
+	return errors.Join(checkInterval("corrupt-check-time", cmp.Or(s.CorruptCheckTime, defaultInterval)), s.parseRetention())
 }
 
 // LogTrim says after how many entries the log is trimmed, and how many stay.

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,7 +22,7 @@ import (
 
 // AuditOptions configures an Audit.
 type AuditOptions struct {
-	// Interval is how often the leader starts an audit. Zero means never.
+	// Interval is how often the leader starts an audit. Zero goes by the store's size.
 	Interval time.Duration
 	// Build names the code that applies entries and stores them: the release, and its storage engine.
 	Build func() string
@@ -160,7 +161,12 @@ func (a *Audit) due() bool {
 		a.retrial = min(2*a.retrial, maxRetrial)
 		return true
 	}
-	return leading && (a.owed && !disputed || a.Interval != 0 && idle >= a.Interval)
+	return leading && (a.owed && !disputed || idle >= a.interval())
+}
+
+func (a *Audit) interval() time.Duration {
+	_, inUse := a.replica.Store.Backend.Size()
+	return cmp.Or(a.Interval, auditPace(inUse))
 }
 
 // Offer takes the view at a marker from the applier. It does not block.
