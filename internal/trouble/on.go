@@ -36,6 +36,8 @@ func Hang(name Name) {
 func Wall() time.Time {
 	if Has(ClockAhead) {
 		return time.Now().Round(0).Add(2 * time.Hour)
+	} else if Has(ClockFast) {
+		return time.Now().Round(0).Add(50 * time.Second)
 	}
 	return time.Now()
 }

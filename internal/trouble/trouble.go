@@ -14,6 +14,7 @@ const (
 	HungDisk       Name = "disk"      // at every sync of a file
 	FailingReads   Name = "reads"     // of any file
 	ClockAhead     Name = "clock"     // the wall clock, by two hours
+	ClockFast      Name = "fast"      // the wall clock, by 50 s
 	SameBoot       Name = "same-boot" // all runs have one number, as on a machine that is reverted with its memory
 	PackOnLoopback Name = "pack"      // entries are compressed as they are between machines
 )

@@ -21,3 +21,15 @@ func TestClocksThatWereNeverSetOutvoteNoOther(t *testing.T) {
 		}
 	}
 }
+
+// Promises: restore-8.
+func TestOneWrongClockThatIsLetPassDoesNotSetTheFirstRevision(t *testing.T) {
+	at := func(clock time.Time) trait { return both(restored(ours, 9), func(s *situation) { s.now = clock }) }
+	for _, wrong := range []time.Time{today.Add(clockTolerance), today.Add(-clockTolerance), time.Unix(60, 0)} {
+		for _, founders := range []situation{among(at(wrong), at(today), at(today)), among(at(today), at(wrong), at(today))} {
+			if got := decide(founders); got.step != stepFound || got.founding.Revision != today.UnixMicro() {
+				t.Errorf("with one clock at %v: got %s (%v) and %+v", wrong, got.step, got.why, got.founding)
+			}
+		}
+	}
+}

@@ -57,3 +57,31 @@ func TestOneFoundersWrongClockRepeatsNoRevision(t *testing.T) {
 		t.Errorf("a write got revision %d, after %d was seen", next, seen)
 	}
 }
+
+// A clock that is under a minute ahead holds up no founding. It is the decider's at the first restore, and another's at the second.
+//
+// Promises: restore-8.
+func TestClusterThatIsFoundedUnderOneFastClockRepeatsNoRevision(t *testing.T) {
+	s := startTroubled(t, cluster.Options{Size: 3})
+	decider := s.Node(0)
+	seen := s.put(decider, "saved", "yes")
+	backup := s.saveBackup(decider)
+	restoreAndWrite := func() {
+		s.KillAll()
+		for _, n := range s.Nodes() {
+			s.restore(n, backup)
+		}
+		s.run(s.Nodes()...)
+		next, now := s.put(decider, "fence", "taken"), time.Now().UnixMicro()
+		if next <= seen || next > now {
+			t.Errorf("a write got revision %d at %d, after %d was seen", next, now, seen)
+		}
+		seen = next
+	}
+	for _, fast := range s.Nodes()[:2] {
+		end := s.trouble(fast, "fast")
+		restoreAndWrite()
+		end()
+	}
+	restoreAndWrite()
+}
