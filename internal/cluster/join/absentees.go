@@ -79,11 +79,16 @@ func (s situation) silent() (readers []state.ReadReplica) {
 	})
 }
 
-// awaitedFounders names those that are at a URL in --wait-for, and so must show a disk with data.
+// awaitedFounders names those that are at a URL in --wait-for, and so must show the disk that was there.
 func (s situation) awaitedFounders() []string {
 	return slices.DeleteFunc(names(s.founders()), func(name string) bool {
 		return !peer.Overlap(s.founders()[name], s.disk.Seed.WaitFor) && (name != s.Name || !peer.Overlap(s.PeerURLs, s.disk.Seed.WaitFor))
 	})
+}
+
+func (s situation) moved() bool {
+	here := func(m state.Member) bool { return peer.Overlap(m.PeerURLs, s.PeerURLs) }
+	return len(s.file.members) > 0 && !s.disk.Converted.Own && !slices.ContainsFunc(s.file.members, here)
 }
 
 // givesUp reports whether the operator has given up the replica that made a claim.

@@ -37,11 +37,11 @@ func requireAllHeard(best NodeStatus, founders []NodeStatus) error {
 	for _, s := range founders {
 		if s.Unheard > 0 {
 			return notYetf("%q has not heard from %d of the read replicas, such as %s, and they may have writes that every founder lacks. "+
-				"Start them, or accept again with --give-up NAME or --give-up-read-replicas%s", s.Name, s.Unheard, s.FirstUnheard, s.ambiguity())
+				"Start them, or accept again with --give-up NAME or --give-up-read-replicas, and without them in --wait-for%s", s.Name, s.Unheard, s.FirstUnheard, s.ambiguity())
 		}
 		for _, f := range founders {
-			if slices.Contains(s.AwaitedFounders, f.Name) && !f.hasData() && !f.HasDoubted { // one that has given way has set its disk aside
-				return notYetf("%q was accepted with a --wait-for that has the peer URL of %q, whose disk is empty: "+
+			if slices.Contains(s.AwaitedFounders, f.Name) && (f.Moved || !f.hasData() && !f.HasDoubted) { // one that has given way has set its disk aside
+				return notYetf("%q was accepted with a --wait-for that has the peer URL of %q, whose disk is empty or from another address: "+
 					"start the disk that you meant at that URL, or accept again without it", s.Name, f.Name)
 			}
 		}

@@ -75,6 +75,8 @@ type NodeStatus struct {
 	FirstUnheard string `json:",omitempty"`
 	// AwaitedFounders names those that are at a URL in its --wait-for.
 	AwaitedFounders []string `json:",omitempty"`
+	// Moved is set by a disk that lists no member at its present peer URLs, and was no read replica's.
+	Moved bool `json:",omitempty"`
 	// Converted has the peer URLs of the read replicas whose disks it knows to have become founders'.
 	Converted []string `json:",omitempty"`
 	// SharedNames has the names that it was told to give up and that several replicas have, with their peer URLs.
@@ -127,13 +129,15 @@ func (s situation) nodeStatus() NodeStatus {
 	}
 	own.History, own.Disputed, own.LeftOut = s.disk.Accepted, s.disk.Dispute != nil, s.leftOut()
 	own.SharedNames, own.TakesClaims = s.sharedNames(), own.hasData() && !s.disk.Promoting()
-	own.AwaitedFounders = s.awaitedFounders()
+	own.AwaitedFounders, own.Moved = s.awaitedFounders(), s.moved()
 	if claims := s.claimsOnFile(); len(claims) > 0 {
 		own.Claim = &claims[len(claims)-1]
 	}
 	if unheard := s.unheard(); len(unheard) > 0 {
 		own.Unheard, own.FirstUnheard = len(unheard), title(unheard[0].Name, unheard[0].URL)
-		if isAmong(unheard[0].URL, s.foundersURLs()) {
+		if unheard[0].Name == "" {
+			own.FirstUnheard = "the one in --wait-for at " + unheard[0].URL
+		} else if isAmong(unheard[0].URL, s.foundersURLs()) {
 			own.FirstUnheard += ", whose disk the founder at that address has not shown"
 		}
 	}
