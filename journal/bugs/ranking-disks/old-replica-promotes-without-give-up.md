@@ -10,8 +10,8 @@
 
 **Fix.** The command begins with a dry run, and refuses if that lists an absentee which is neither named nor shown to be empty. That alone is not enough, as the order may reach another replica, or one may fall silent meanwhile. So an upgraded founder with a file also refuses an order of the fourth release that leaves anybody out. The command then tries its next endpoint.
 
-**What is left.** If the replica that takes the order and every founder with a file run the fourth release, a replica that falls silent between the dry run and the order is left out. The command prints its name. That release's order takes no condition, so nothing can prevent it.
+**What is left.** If the replica that takes the order and every founder with a file run the fourth release, a replica that falls silent between the dry run and the order is left out. The command prints its name. [A later fix](old-replica-drops-one-that-falls-silent.md) closes that, and replaces the dry run.
 
 **Cost.** A second round of questions in each forced promotion. In a partly upgraded standby, going without a replica needs an upgraded one's endpoint and the new command.
 
-**Tests.** `TestForcedPromotionOfTheFourthReleaseNeedsGiveUp`, `TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut` (lab/scenarios).
+**Tests.** `TestCommandGivesTheFourthReleaseNoForcedPromotion`, `TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut` (lab/scenarios).
