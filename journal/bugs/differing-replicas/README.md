@@ -22,3 +22,4 @@
 | [undecided-audit-goes-on-serving](undecided-audit-goes-on-serving.md) | A replica that differed went on serving if the audit had no verdict | fixed |
 | [upgraded-copies-outvote-the-right-one](upgraded-copies-outvote-the-right-one.md) | After an upgrade, a wrong file and its copy could outvote the right one | replaced |
 | [watch-hangs-in-a-dispute](watch-hangs-in-a-dispute.md) | A new watch hung in a dispute, and an open one was told of a stop | fixed |
+| [wrong-until-the-next-audit](wrong-until-the-next-audit.md) | A replica that differs answers wrongly until it hears of an audit | open in part |

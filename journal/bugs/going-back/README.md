@@ -21,3 +21,5 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [revert-and-a-hung-replica](revert-and-a-hung-replica.md) | `revert` waited for a hung watch, and passed over a hung member of etcd | fixed |
 | [linked-copy-of-an-archive](linked-copy-of-an-archive.md) | A hard-linked copy of an archive restored with no point | fixed |
 | [recovery-ends-the-upgrade-hold](recovery-ends-the-upgrade-hold.md) | A recovery ended `upgrade hold` | fixed |
+| [volume-snapshot-of-an-archive](volume-snapshot-of-an-archive.md) | A fresh snapshot of an archive's volume restored with no point | fixed |
+| [last-changes-had-no-point](last-changes-had-no-point.md) | No `--until` reached an archive's last changes of users | fixed |

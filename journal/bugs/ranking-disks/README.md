@@ -32,3 +32,8 @@
 | [blank-founder-passes-for-a-read-replica](blank-founder-passes-for-a-read-replica.md) | `accept` took a blank founder for the read replica at its address | fixed |
 | [promotion-drops-a-doubted-disk](promotion-drops-a-doubted-disk.md) | A forced promotion went without a disk that was set aside | fixed |
 | [old-replica-promotes-without-give-up](old-replica-promotes-without-give-up.md) | A promotion through a replica of the fourth release needed no `--give-up` | fixed |
+| [old-replica-drops-one-that-falls-silent](old-replica-drops-one-that-falls-silent.md) | A replica of the fourth release left out one that had just fallen silent | fixed |
+| [accept-ignores-the-cluster-that-went-on](accept-ignores-the-cluster-that-went-on.md) | `accept` ignored a read replica of the cluster that its disk was restored from | fixed |
+| [unlisted-read-replica-hides-its-doubted-disk](unlisted-read-replica-hides-its-doubted-disk.md) | An unlisted read replica did not tell of a disk that it had set aside | fixed |
+| [wait-for-takes-any-founder](wait-for-takes-any-founder.md) | `--wait-for` took any founder at that URL for the replica | fixed |
+| [reverted-voter-forgets-its-standby](reverted-voter-forgets-its-standby.md) | A reverted voter served beside its promoted standby | fixed |
