@@ -158,6 +158,7 @@ func TestAMistakeNamesItsSetting(t *testing.T) {
 		{yaml: "log-level: loud", want: "s.yaml:1: --log-level"},
 		{yaml: "hold-cluster-version: 2", want: "must be from 3"},
 		{yaml: "hold-cluster-version: 3\nfollow: http://127.0.0.1:1", want: "is for members"},
+		{yaml: "follow: http://127.0.0.1:1\nfollow-prefix: /a/, /b/", want: `" /b/" would begin with a space`},
 		{yaml: "corrupt-check-time: 5", want: "with its unit"},
 		{yaml: "discovery-srv: example", want: "s.yaml:1: etcd's --discovery-srv cannot be ignored"},
 		{yaml: "peer-transport-security:\n  auto-tls: true", want: "s.yaml:2: etcd's --peer-auto-tls"},

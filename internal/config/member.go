@@ -213,5 +213,10 @@ func (c *Membership) checkPrefixes() error {
 	case len(all) > mostPrefixBytes || !utf8.ValidString(all):
 		return fmt.Errorf("--follow-prefix must be UTF-8, of at most %d bytes in all", mostPrefixBytes)
 	}
+	for i, prefix := range c.FollowPrefix {
+		if i > 0 && strings.HasPrefix(prefix, " ") {
+			return fmt.Errorf("in --follow-prefix, the keys under %q would begin with a space: put none after a comma", prefix)
+		}
+	}
 	return nil
 }

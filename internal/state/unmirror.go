@@ -15,7 +15,8 @@ const uncopiedTTL = 10
 
 // ErrBeforeTheCut refuses to make a store of a copy of a mirror.
 var ErrBeforeTheCut = errors.New("the data is from before a migration's cut, and would take writes beside etcd. " +
-	"If etcd still serves, it has every write: start the replicas on empty data directories, and they copy it again. " +
+	"If the cut has been made since, this data lacks all later writes: use a later backup or disk, which may be a read replica's. " +
+	"Otherwise, if etcd still serves, it has every write: start the replicas on empty data directories, and they copy it again. " +
 	"If etcd has stopped for good, give `swapline snapshot restore` or `export` the backup or storage file, with --etcd-is-gone")
 
 // RequireOwnStore refuses a copy of a mirror.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -38,7 +39,7 @@ func TestAMirrorBecomesAStoreOnlyOnceEtcdIsGone(t *testing.T) {
 	_, _, exporting := Export(t.Context(), path, target, Options{})
 	founding := state.Found(disk.Backend.Begin(), 2, []state.Member{{ID: 1}})
 	for what, err := range map[string]error{"a restore": restoring, "an export": exporting, "a bootstrap": founding} {
-		if !errors.Is(err, state.ErrBeforeTheCut) {
+		if !errors.Is(err, state.ErrBeforeTheCut) || !strings.Contains(err.Error(), "If the cut has been made since") {
 			t.Errorf("%s gave %v", what, err)
 		}
 	}

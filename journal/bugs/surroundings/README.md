@@ -25,3 +25,4 @@
 | [archive-disk-at-a-start](archive-disk-at-a-start.md) | A failed archive disk kept its replica down | fixed |
 | [old-leaders-reply-to-many-puts](old-leaders-reply-to-many-puts.md) | An old leader's reply to 256 puts crashed an upgraded replica | fixed |
 | [hung-archive-disk](hung-archive-disk.md) | A hung archive disk kept its replica from starting | fixed |
+| [space-in-follow-prefix](space-in-follow-prefix.md) | A space after a comma made a partial replica hold the wrong prefix | fixed |
