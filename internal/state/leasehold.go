@@ -1,12 +1,14 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -34,6 +36,8 @@ type Hold struct {
 	Left time.Duration
 	// If the leader began it, Silent of so many Machines had stopped renewing. A release clears both.
 	Silent, Machines int64
+	// Spare is at least what would remain beyond Left, had an automatic hold not been cut short. It may be taken up again for that long.
+	Spare time.Duration
 }
 
 // Automatic reports whether the leader began the hold, and no operator has overruled that.
@@ -49,7 +53,11 @@ const (
 	holdCommanded holdVerb = iota // by an operator, whatever the state
 	holdCounted                   // the leader says how much is left of the same hold
 	holdAutomatic                 // by the leader, unless the hold has changed since it decided
+	holdSetAside                  // like holdCounted, but it also says what is spare, and may follow the end
 )
+
+// SpareSince is the cluster version that brought [SetAside].
+const SpareSince = compat.Fifth
 
 // HoldLeases encodes an operator's hold, which replaces any other. With no time it is a release.
 func HoldLeases(c Credential, d time.Duration) Command {
@@ -58,12 +66,18 @@ func HoldLeases(c Credential, d time.Duration) Command {
 
 // HoldAutomatically encodes the leader's own hold, which follows the ended one that it knows of.
 func HoldAutomatically(last Hold, d time.Duration, silent, machines int) Command {
-	return encodeHold(Server, holdAutomatic, Hold{last.Changed, d, int64(silent), int64(machines)})
+	return encodeHold(Server, holdAutomatic, Hold{Changed: last.Changed, Left: d, Silent: int64(silent), Machines: int64(machines)})
 }
 
 // CountDown encodes how much is left of a hold, which may be nothing.
 func CountDown(h Hold, left time.Duration) Command {
 	return encodeHold(Server, holdCounted, Hold{Changed: h.Changed, Left: left})
+}
+
+// SetAside is CountDown for an automatic hold that is cut short, or has been.
+func SetAside(h Hold, left, spare time.Duration) Command {
+	h.Left, h.Spare = left, spare
+	return encodeHold(Server, holdSetAside, h)
 }
 
 func encodeHold(c Credential, verb holdVerb, h Hold) Command {
@@ -73,6 +87,9 @@ func encodeHold(c Credential, verb holdVerb, h Hold) Command {
 func (h Hold) append(b []byte) []byte {
 	if b = schema.AppendInt(schema.AppendInt(b, int64(h.Changed)), int64(h.Left)); h.Automatic() {
 		b = schema.AppendInt(schema.AppendInt(b, h.Silent), h.Machines)
+		if h.Spare > 0 {
+			b = schema.AppendInt(b, int64(h.Spare))
+		}
 	}
 	return b
 }
@@ -81,6 +98,9 @@ func decodeHold(d *schema.Decoder) Hold {
 	h := Hold{Changed: d.Uint(), Left: time.Duration(d.Int())}
 	if len(d.Rest) > 0 {
 		h.Silent, h.Machines = d.Int(), d.Int()
+	}
+	if len(d.Rest) > 0 {
+		h.Spare = time.Duration(d.Int())
 	}
 	return h
 }
@@ -111,10 +131,18 @@ func (u *update) changeHold(body []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case d.Bad || verb < holdCommanded || verb > holdAutomatic || next.Left < 0:
+	case d.Bad || verb < holdCommanded || verb > holdSetAside || next.Left < 0:
 		return schema.ErrMalformed
 	case verb == holdCommanded && !next.Held() && !now.Held():
 		return ErrNotHeld
+	case verb == holdSetAside:
+		if version, err := ClusterVersion(u.r); err != nil || version < SpareSince {
+			return cmp.Or(err, schema.ErrMalformed)
+		}
+		if next.Changed != now.Changed || next.Held() != now.Held() {
+			return nil
+		}
+		next.Left = min(next.Left, now.Left)
 	case verb != holdCommanded && (next.Changed != now.Changed || now.Held() != (verb == holdCounted)):
 		return nil // the leader decided on a state that has passed
 	case verb == holdCounted && next.Held():
@@ -123,7 +151,7 @@ func (u *update) changeHold(body []byte) error {
 		next.Changed = now.Changed + 1
 	}
 	if verb == holdCounted {
-		next.Silent, next.Machines = now.Silent, now.Machines
+		next.Silent, next.Machines, next.Spare = now.Silent, now.Machines, now.Spare
 	}
 	u.batch.Put(schema.MetaBucket, leaseHoldKey, next.append(nil))
 	u.effects.Hold = &next

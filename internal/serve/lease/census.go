@@ -24,7 +24,9 @@ type holder struct {
 	ttl    uint16 // seconds
 	// back is set if the lease has been renewed during the present hold.
 	back bool
-	away absence
+	// filed is set if only the file has told of the lease. That names its first connection.
+	filed bool
+	away  absence
 }
 
 // An absence says whether an automatic hold has ended before a lease was renewed.
@@ -38,10 +40,20 @@ const (
 
 func (h holder) counts() bool { return h.client != 0 && h.away == present }
 
+// absence allows for a restart or a swap, which forgets who was away.
+func (h holder) absence() absence {
+	if h.filed && h.away == present {
+		return missing
+	}
+	return h.away
+}
+
 // heard returns when the lease was last renewed. It follows the deadline, which a loan may have moved.
 func (t timer) heard() time.Duration {
 	return t.deadline - slack - time.Duration(t.holder.ttl)*time.Second
 }
+
+func (t timer) overdue(at time.Duration) bool { return at-t.heard() > t.holder.patience() }
 
 // patience is how long its machine may renew nothing before it is silent. Most clients renew after a third of the TTL.
 func (h holder) patience() time.Duration {
@@ -54,9 +66,16 @@ func (t *Timers) holderAfter(change state.LeaseChange, now time.Duration, renewe
 	if t.opts.AutoHold == 0 || change.TTL > math.MaxUint16 {
 		return holder{}
 	}
-	h := holder{client: change.Client, ttl: uint16(change.TTL), back: renewed && t.hold.Held()}
-	if last, ok := t.running.get(change.ID); ok && !h.back {
+	h := holder{client: change.Client, ttl: uint16(change.TTL), back: renewed && t.hold.Held(), filed: !renewed}
+	last, ok := t.running.get(change.ID)
+	if ok && !h.back {
 		h.period = uint32(max(now-last.heard(), 0).Milliseconds())
+	}
+	if renewed {
+		if ok && last.holder.client != h.client {
+			t.noteDeparture(last.holder.client)
+		}
+		delete(t.former, h.client)
 	}
 	return h
 }
@@ -72,7 +91,7 @@ func (t *Timers) closeRoll() {
 		case !t.hold.Automatic():
 			h.client = 0
 		case h.back:
-		case now-t.running.timers[i].heard() > h.patience():
+		case t.running.timers[i].overdue(now):
 			h.away = missing
 		default:
 			h.away = excused
@@ -83,7 +102,7 @@ func (t *Timers) closeRoll() {
 
 // pick copies the timers that count for a machine, so that the applier need not wait
 // while they are added up. It returns none unless at least so many of them match.
-func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
+func (t *Timers) pick(at time.Duration, least int, matches func(timer) bool) (counted []timer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, one := range t.running.timers {
@@ -96,7 +115,7 @@ func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
 	}
 	counted = make([]timer, 0, len(t.running.timers))
 	for _, one := range t.running.timers {
-		if one.holder.counts() {
+		if one.holder.counts() && !t.leftBehind(one, at) {
 			counted = append(counted, one)
 		}
 	}
@@ -104,36 +123,22 @@ func (t *Timers) pick(least int, matches func(timer) bool) (counted []timer) {
 }
 
 // census counts the machines, and those of them that were silent at a time. It may count none if too few were.
-//
-// A connection that has not been heard since the silence began, and is not yet due to be, shows nothing. It may be one that a
-// machine had before it reconnected, and that a long lease still names. So each of the other connections cancels one of those.
 func (t *Timers) census(at time.Duration) (silent, all int) {
 	type machine struct{ heard, patience time.Duration }
 	machines := map[uint32]machine{}
-	for _, one := range t.pick(leastSilent, func(one timer) bool { return at-one.heard() > one.holder.patience() }) {
+	for _, one := range t.pick(at, leastSilent, func(one timer) bool { return one.overdue(at) }) {
 		m := machine{one.heard(), one.holder.patience()}
 		if known, ok := machines[one.holder.client]; ok {
 			m = machine{max(m.heard, known.heard), min(m.patience, known.patience)}
 		}
 		machines[one.holder.client] = m
 	}
-	var lastHeard []time.Duration
 	for _, m := range machines {
 		if at-m.heard > m.patience {
-			lastHeard = append(lastHeard, m.heard)
+			silent++
 		}
 	}
-	if len(lastHeard) == 0 {
-		return 0, len(machines)
-	}
-	slices.Sort(lastHeard)
-	began, unknown := lastHeard[len(lastHeard)/2], 0
-	for _, m := range machines {
-		if at-m.heard <= m.patience && m.heard <= began {
-			unknown++
-		}
-	}
-	return len(lastHeard), max(len(machines)-unknown, unknown)
+	return silent, len(machines)
 }
 
 // holdForOutage is for a leader that found leases due at a time. It reports whether they must be held instead.
@@ -158,15 +163,15 @@ func (t *Timers) stillAway(at time.Duration) (away, before int, unused time.Dura
 	t.mu.Lock()
 	last := t.hold
 	var timers []timer
-	isAway := func(one timer) bool { return one.holder.away != present && at-one.heard() > one.holder.patience() }
+	isAway := func(one timer) bool { return one.holder.absence() != present && one.overdue(at) }
 	if unused = time.Until(last.limit); unused >= time.Second && last.Automatic() && slices.ContainsFunc(t.running.timers, isAway) {
 		timers = slices.Clone(t.running.timers)
 	}
 	t.mu.Unlock()
 	machines := [...]map[uint32]bool{present: {}, missing: {}, excused: {}}
 	for _, one := range timers {
-		if h := one.holder; h.client != 0 && (h.away == present || isAway(one)) {
-			machines[h.away][h.client] = true
+		if h := one.holder; h.client != 0 && (h.absence() == present || isAway(one)) {
+			machines[h.absence()][h.client] = true
 		}
 	}
 	maps.DeleteFunc(machines[excused], func(client uint32, _ bool) bool { return machines[missing][client] || machines[present][client] })
@@ -181,23 +186,18 @@ func (t *Timers) fleetIsBack(h state.Hold) bool {
 	t.mu.Unlock()
 	enough, neverSilent := int(h.Machines-h.Machines/absentShare), int(h.Machines-h.Silent)
 	back, overdue := map[uint32]bool{}, map[uint32]bool{}
-	for _, one := range t.pick(enough-neverSilent, func(one timer) bool { return one.holder.back }) {
+	for _, one := range t.pick(now, enough-neverSilent, func(one timer) bool { return one.holder.back }) {
 		if client := one.holder.client; one.holder.back {
 			back[client] = true
 		} else {
-			overdue[client] = overdue[client] || now-one.heard() > one.holder.patience()
+			overdue[client] = overdue[client] || one.overdue(now)
 		}
 	}
-	// The census may have left out connections that are not due. They must not stand in for machines that are late.
-	notDue, unaccounted := 0, int(h.Machines)-len(back)
+	notDue := 0
 	for client, late := range overdue {
-		switch {
-		case back[client]:
-		case late:
-			unaccounted--
-		default:
+		if !late && !back[client] {
 			notDue++
 		}
 	}
-	return len(back)+min(notDue, neverSilent, max(unaccounted, 0)) >= enough
+	return len(back)+min(notDue, neverSilent) >= enough
 }

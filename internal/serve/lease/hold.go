@@ -27,6 +27,7 @@ func (h *hold) observe(next state.Hold) {
 		if h.Left = min(h.Left, next.Left); ends.Before(h.ends) {
 			h.ends = ends
 		}
+		h.Spare = next.Spare
 		return
 	case next.Held() && next.Automatic():
 		h.log.Warn("most machines have stopped renewing, so leases are held: none expires until the hold ends or is released",
@@ -36,8 +37,8 @@ func (h *hold) observe(next state.Hold) {
 	case h.Held():
 		h.log.Info("the hold on leases has ended, and they age again")
 	}
-	if h.Hold, h.began, h.ends = next, time.Now(), ends; next.Held() {
-		h.limit = ends
+	if h.Hold, h.began, h.ends = next, time.Now(), ends; next.Held() || next.Spare > 0 {
+		h.limit = ends.Add(next.Spare)
 	}
 }
 
@@ -47,6 +48,9 @@ func (h *hold) remaining() time.Duration { return max(time.Until(h.ends), 0) }
 func (h *hold) countDown() state.Command {
 	if left := h.remaining(); h.Held() && (left == 0 || h.Left-left >= countDownStep) {
 		return state.CountDown(h.Hold, left)
+	}
+	if spare := max(time.Until(h.limit), 0); !h.Held() && h.Spare > 0 && (spare == 0 || h.Spare-spare >= countDownStep) {
+		return state.SetAside(h.Hold, 0, spare)
 	}
 	return nil
 }
@@ -83,18 +87,27 @@ func (t *Timers) tendHold(ctx context.Context) bool {
 	t.mu.Lock()
 	present, owed := t.hold.Hold, t.hold.countDown()
 	t.mu.Unlock()
-	if !present.Held() {
-		return false
+	if present.Held() {
+		t.look()
+		t.cutoff = nil
 	}
-	t.look()
-	if t.cutoff = nil; owed != nil && t.opts.IsLeader() {
+	if owed != nil && t.opts.IsLeader() {
 		if _, left := t.Hold(); left > stragglersTime && present.Automatic() && t.fleetIsBack(present) {
 			t.opts.Logger.Info("the machines are back, so the hold on leases will end early", "in", stragglersTime)
-			owed = state.CountDown(present, stragglersTime)
+			owed = t.endEarly(present, left)
 		}
-		if err := t.opts.ChangeHold(ctx, owed); err != nil {
+		if err := t.whileWatching(func() error { return t.opts.ChangeHold(ctx, owed) }); err != nil {
 			t.opts.Logger.Debug("a change of the lease hold will be retried", "error", err)
 		}
 	}
-	return true
+	return present.Held()
+}
+
+func (t *Timers) endEarly(h state.Hold, left time.Duration) state.Command {
+	view := t.opts.Pin()
+	defer view.Release()
+	if version, _ := state.ClusterVersion(view); version < state.SpareSince {
+		return state.CountDown(h, stragglersTime)
+	}
+	return state.SetAside(h, stragglersTime, left-stragglersTime)
 }

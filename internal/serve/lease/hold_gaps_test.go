@@ -1,24 +1,26 @@
 package lease
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 )
 
-func (f *fleet) wrongCount(want int) error {
-	if got := f.leases(); got != want {
-		return fmt.Errorf("there are %d leases, want %d", got, want)
-	}
-	return nil
+// restart is Rebuild, with nothing left in memory of the hold either.
+func (f *fleet) restart() {
+	f.timers.mu.Lock()
+	defer f.timers.mu.Unlock()
+	f.timers.hold = hold{log: f.timers.hold.log}
+	f.timers.beginRebuild()
 }
 
 func TestAHoldGoesOnAfterARestartIfMachinesThatWereNotDueStayAway(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		const away, ttl = fleetSize / 4, 4 * time.Minute
+		f.apply(state.RaiseVersion(compat.Fifth))
 		for id := int64(fleetSize + 1); id <= fleetSize+away; id++ {
 			f.grant(id, int64(ttl/time.Second))
 			f.apply(state.KeepAlives([]state.KeepAlive{{ID: id, Client: uint32(id)}}))
@@ -28,9 +30,11 @@ func TestAHoldGoesOnAfterARestartIfMachinesThatWereNotDueStayAway(t *testing.T) 
 		f.expect(fleetSize+away, true)
 		f.run(fleetSize, stragglersTime+fleetTTL)
 		f.expect(fleetSize+away, false)
-		f.timers.Rebuild()
+		f.restart()
 		f.run(fleetSize, autoHold-stragglersTime-2*fleetTTL)
-		knownbug.Fails(f.t, f.wrongCount(fleetSize+away))
+		f.expect(fleetSize+away, true)
+		f.run(fleetSize, 2*fleetTTL)
+		f.expect(fleetSize, false)
 	})
 }
 
@@ -39,10 +43,42 @@ func TestAHoldGoesOnAfterARestartIfMachinesThatWereNotDueStayAway(t *testing.T) 
 // Promises: access-19.
 func TestAFleetThatHasReconnectedTwiceIsHeld(t *testing.T) {
 	withFleet(t, func(f *fleet) {
-		f.addLongLeases(2 * fleetSize)
+		f.leaveLongLeases(1)
+		f.leaveLongLeases(2)
 		f.run(fleetSize, fleetTTL)
 		f.run(0, 2*fleetTTL)
-		knownbug.Fails(f.t, f.wrongCount(3*fleetSize))
+		f.expect(3*fleetSize, true)
+	})
+}
+
+func TestAFleetThatReconnectedBeforeTheLeadersRestartIsHeld(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.leaveLongLeases(1)
+		f.run(fleetSize, fleetTTL)
+		f.restart()
+		f.run(fleetSize, fleetTTL)
+		f.run(0, 2*fleetTTL)
+		f.expect(2*fleetSize, true)
+	})
+}
+
+func TestALoanTellsARestartedVoterOfEachLeasesConnection(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.leaveLongLeases(1)
+		f.leaveLongLeases(2) // the file ties these to no other lease
+		f.run(fleetSize, fleetTTL)
+		lent, err := f.timers.Lend(f.t.Context(), loan{rest: 3 * fleetSize}.encode())
+		page, malformed := decodeLoan(lent)
+		f.restart()
+		time.Sleep(time.Second)
+		era, _, early := f.timers.beginEra()
+		if err := errors.Join(err, malformed, early); err != nil {
+			f.t.Fatal(err)
+		}
+		f.timers.shorten(era, page.timers)
+		f.run(fleetSize, fleetTTL)
+		f.run(0, 2*fleetTTL)
+		f.expect(3*fleetSize, true)
 	})
 }
 
@@ -53,6 +89,6 @@ func TestAThirdOfAFleetExpiresThoughHalfHaveOnlyLongLeases(t *testing.T) {
 		f.addLongLeases(fleetSize)
 		f.run(fleetSize, fleetTTL)
 		f.run(fleetSize-dead, 2*fleetTTL)
-		knownbug.Fails(f.t, f.wrongCount(machines-dead))
+		f.expect(machines-dead, false)
 	})
 }

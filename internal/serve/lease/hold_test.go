@@ -33,6 +33,15 @@ func (f *fleet) addLongLeases(count int64) {
 	}
 }
 
+// leaveLongLeases has each machine renew its lease, and its nth one of an hour, on a connection that it does not use again.
+func (f *fleet) leaveLongLeases(nth int64) {
+	for short := int64(1); short <= fleetSize; short++ {
+		long := nth*fleetSize + short
+		f.grant(long, 3600)
+		f.apply(state.KeepAlives([]state.KeepAlive{{ID: short, Client: uint32(long)}, {ID: long, Client: uint32(long)}}))
+	}
+}
+
 func TestAHoldDoesNotWaitForMachinesThatAreNotDue(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		const long = fleetSize / 4
@@ -50,7 +59,7 @@ func TestAHoldDoesNotWaitForMachinesThatAreNotDue(t *testing.T) {
 // Promises: access-19.
 func TestAFleetThatHasReconnectedIsHeld(t *testing.T) {
 	withFleet(t, func(f *fleet) {
-		f.addLongLeases(fleetSize)
+		f.leaveLongLeases(1)
 		f.run(fleetSize, fleetTTL)
 		f.run(0, 2*fleetTTL)
 		f.expect(2*fleetSize, true)
@@ -60,7 +69,7 @@ func TestAFleetThatHasReconnectedIsHeld(t *testing.T) {
 // Promises: access-19.
 func TestMostOfAFleetThatHasReconnectedIsHeldUntilItIsBack(t *testing.T) {
 	withFleet(t, func(f *fleet) {
-		f.addLongLeases(fleetSize)
+		f.leaveLongLeases(1)
 		f.run(fleetSize, fleetTTL)
 		f.run(fleetSize*46/100, stragglersTime+4*fleetTTL)
 		f.expect(2*fleetSize, true)
@@ -77,7 +86,11 @@ func TestAThirdOfAFleetExpiresBesideLongLeases(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFleet(t, func(f *fleet) {
-				f.addLongLeases(c.long)
+				if c.left > 0 {
+					f.leaveLongLeases(1)
+				} else {
+					f.addLongLeases(c.long)
+				}
 				f.run(fleetSize, fleetTTL)
 				f.run(c.left, 2*fleetTTL)
 				f.expect(int(c.long+c.left), false)

@@ -80,10 +80,19 @@ func (t *Timers) shorten(era uint32, lent []lentTimer) {
 	defer t.mu.Unlock()
 	from := t.clock.now() + t.opts.Blindness // which the leader's clock may yet give back
 	for _, one := range lent {
-		if running, ok := t.running.get(one.id); ok && running.era < era && one.left < running.deadline-from {
-			running.deadline = from + one.left
-			t.running.set(running)
+		running, ok := t.running.get(one.id)
+		if !ok || running.era >= era {
+			continue
 		}
+		if one.left < running.deadline-from {
+			running.deadline = from + one.left
+		}
+		if running.holder.filed && one.former {
+			running.holder.client = 0
+		} else if running.holder.filed && one.client != 0 {
+			running.holder.client = one.client
+		}
+		t.running.set(running)
 	}
 }
 
@@ -115,7 +124,9 @@ func (t *Timers) pageBefore(place uint64) (page loan, _ error) {
 	page.rest = end - min(end, loanPage)
 	page.timers = make([]lentTimer, 0, end-page.rest)
 	for _, running := range all[page.rest:end] {
-		page.timers = append(page.timers, lentTimer{running.ID, max(running.deadline-now, 0)})
+		page.timers = append(page.timers, lentTimer{
+			id: running.ID, left: max(running.deadline-now, 0), client: running.holder.client, former: t.former[running.holder.client],
+		})
 	}
 	return page, nil
 }
@@ -141,26 +152,38 @@ type loan struct {
 type lentTimer struct {
 	id   int64
 	left time.Duration
+	// client is the connection that last renewed it, and former is set if that has been given up.
+	client uint32
+	former bool
 }
 
-// The fields of a loan. Each lease's ID is followed by its nanoseconds.
+// The fields of a loan. Each lease's ID is followed by its connection, if that is known, and then by its nanoseconds.
 const (
 	appliedField = 1 + iota
 	restField
 	idField
 	leftField
+	clientField
+	formerField
 )
 
 func (l loan) encode() []byte {
 	b := schema.AppendUintField(schema.AppendUintField(nil, appliedField, l.applied), restField, l.rest)
 	for _, one := range l.timers {
-		b = schema.AppendUintField(schema.AppendUintField(b, idField, uint64(one.id)), leftField, uint64(one.left))
+		switch b = schema.AppendUintField(b, idField, uint64(one.id)); {
+		case one.client == 0:
+		case one.former:
+			b = schema.AppendUintField(b, formerField, 1)
+		default:
+			b = schema.AppendUintField(b, clientField, uint64(one.client))
+		}
+		b = schema.AppendUintField(b, leftField, uint64(one.left))
 	}
 	return b
 }
 
 func decodeLoan(b []byte) (l loan, _ error) {
-	var id int64
+	var next lentTimer
 	f := schema.Fields{Rest: b}
 	for f.Next() {
 		switch f.Number {
@@ -169,9 +192,14 @@ func decodeLoan(b []byte) (l loan, _ error) {
 		case restField:
 			l.rest = f.Uint
 		case idField:
-			id = int64(f.Uint)
+			next = lentTimer{id: int64(f.Uint)}
+		case clientField:
+			next.client = uint32(f.Uint)
+		case formerField:
+			next.former = true
 		case leftField:
-			l.timers = append(l.timers, lentTimer{id, time.Duration(min(f.Uint, math.MaxInt64))})
+			next.left = time.Duration(min(f.Uint, math.MaxInt64))
+			l.timers = append(l.timers, next)
 		}
 	}
 	if f.Bad {

@@ -79,6 +79,7 @@ type Timers struct {
 	rebuild *rebuild // nil unless one is under way
 	era     uint32   // counts the loans
 	hold    hold
+	former  formerConnections
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -99,6 +100,7 @@ func NewTimers(opts TimerOptions) *Timers {
 	declare := metric.In(opts.Metrics)
 	t := &Timers{
 		opts:    opts,
+		former:  formerConnections{},
 		wake:    wait.NewSignal(),
 		late:    wait.NewSignal(),
 		expired: declare.Counter("swapline_lease_expiries_proposed_total", "Leases whose expiry this replica proposed as leader."),
@@ -148,7 +150,7 @@ func (t *Timers) Rebuild() {
 
 // beginRebuild needs t.mu.
 func (t *Timers) beginRebuild() {
-	t.running = table{}
+	t.running, t.former = table{}, formerConnections{}
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
 	t.wake.Raise()
 }
@@ -190,6 +192,9 @@ func (t *Timers) Run(ctx context.Context) {
 // restart needs t.mu.
 func (t *Timers) restart(change state.LeaseChange, now time.Duration, renewed bool) {
 	if change.TTL == 0 {
+		if last, ok := t.running.get(change.ID); ok && last.holder.client != 0 && last.overdue(now) {
+			t.noteDeparture(last.holder.client)
+		}
 		t.running.remove(change.ID)
 		return
 	}

@@ -12,6 +12,7 @@
 
 **Not chosen:** waiting until every machine is due. That is the earlier bug.
 
-**Left.** Only memory has who was away. A leader that has restarted or swapped since the early end does not take the hold up again.
+**After a restart** or a swap, a leader had forgotten all that. It now takes a lease that it has not heard renewed for one that may be away.
+From cluster version 5 the hold in the file has the time that was cut off, which the leader counts down with an entry every 10 s. Below that version a restart still forgets it.
 
-**Test.** `TestAHoldGoesOnIfMachinesThatWereNotDueStayAway`. `TestAHoldEndsEarlyForAFleetThatReturnsWithNewLeases` guards the other side.
+**Test.** `TestAHoldGoesOnIfMachinesThatWereNotDueStayAway`, `TestAHoldGoesOnAfterARestartIfMachinesThatWereNotDueStayAway`. `TestAHoldEndsEarlyForAFleetThatReturnsWithNewLeases` guards the other side.

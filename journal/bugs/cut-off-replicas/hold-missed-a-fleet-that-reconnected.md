@@ -1,6 +1,6 @@
 # The automatic hold missed a fleet that had reconnected
 
-**Status:** fixed.
+**Status:** fixed. The fix below has been [replaced](third-of-a-fleet-started-a-hold.md).
 
 **Found by** a model-run test of leases. 165 clients each had a lease of 10 s and one of an hour. After a rolling restart, 150 were cut off, no hold began, and their short leases ended.
 
