@@ -4,14 +4,12 @@ package clienttest
 
 import (
 	"context"
-	"fmt"
 	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestNodeReadsMoveOnFromAnEndpointThatIsCutOff(t *testing.T) {
@@ -28,9 +26,7 @@ func TestNodeReadsMoveOnFromAnEndpointThatIsCutOff(t *testing.T) {
 	script.await("reading")
 	s.SetLinks(followers[:1], s.Nodes(), cluster.Link{Cut: cluster.BlackHole})
 	script.await("failed reads:")
-	var fault error
 	if failures := <-script.lines; failures != "{}" {
-		fault = fmt.Errorf("reads failed: %s", failures)
+		t.Errorf("reads failed: %s", failures)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
