@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"net"
+	"net/url"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -13,9 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/rpc"
 )
-
-var errKeepEndpoints = status.Error(codes.FailedPrecondition,
-	"swapline: only one read replica is fit while another restarts; keep your endpoints, or ask on a new connection")
 
 // discovers reports whether MemberList names read replicas here, since clients take their endpoints from it.
 // Voters of the third release could not say which there are. A replica with no file knows no version,
@@ -34,11 +33,26 @@ func (s *server) endpoints(ctx context.Context) (members []*pb.Member, _ error) 
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	if call := rpc.StreamOf(ctx); clients.SyncsEndpoints(call) && s.replica.Census().Strands(cards) && !call.JustConnected() {
-		return nil, errKeepEndpoints
-	}
 	for _, c := range cards {
-		members = append(members, &pb.Member{ID: c.ID, Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs})
+		members = append(members, &pb.Member{ID: c.ID, Name: c.Name, PeerURLs: c.PeerURLs, ClientURLs: slices.Clip(c.ClientURLs)})
+	}
+	if clients.SyncsEndpoints(rpc.StreamOf(ctx)) {
+		for _, spare := range s.replica.Census().Spares(cards) {
+			for _, address := range spare.ClientURLs {
+				members[0].ClientURLs = append(members[0].ClientURLs, redialled(address))
+			}
+		}
 	}
 	return members, nil
+}
+
+// redialled puts a zero before a URL's port. gRPC takes that for another address, so it drops the connection
+// that it has, which may lead to a dark or paused machine, and sends no call there until a new one is answered.
+func redialled(address string) string {
+	u, err := url.Parse(address)
+	if err != nil || u.Port() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return address
+	}
+	u.Host = net.JoinHostPort(u.Hostname(), "0"+u.Port())
+	return u.String()
 }

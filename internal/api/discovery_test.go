@@ -1,7 +1,7 @@
 package api_test
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,35 +9,53 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestASyncDuringARestartLeavesAClientBothItsReadReplicas(t *testing.T) {
-	if err := syncWithoutOne(t, func(h harness, n *cluster.Node) { h.expect("stop", n.Terminate(h.ctx), nil) }); err != nil {
-		t.Error(err)
-	}
+	syncWithoutOne(t, func(h harness, n *cluster.Node) { h.expect("stop", n.Terminate(h.ctx), nil) })
 }
 
 func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
-	knownbug.Fails(t, syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Kill() }))
+	syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Kill() })
 }
 
-func syncWithoutOne(t *testing.T, takeAway func(harness, *cluster.Node)) error {
+// The replica that is asked has taken no census before, and the client has just connected.
+func syncWithoutOne(t *testing.T, takeAway func(harness, *cluster.Node)) {
 	h := start(t, cluster.Options{Size: 1})
 	first, other := must(h.AddReadReplica()), must(h.AddReadReplica())
-	h.awaitListed(other, 2)
-	client := h.client(first, other)
-	must(client.Get(h.ctx, "k"))
+	h.awaitListed(first, 2)
 	takeAway(h, first)
 	h.awaitListed(other, 1)
-	must(client.Get(h.ctx, "k"))
-	time.Sleep(time.Second) // a connection that has just opened is answered
-	if err := client.Sync(h.ctx); len(client.Endpoints()) != 2 {
-		return errors.Join(err, fmt.Errorf("after a sync, the client has only %v", client.Endpoints()))
+	client := h.client(first, other)
+	h.expect("sync", client.Sync(h.ctx), nil)
+	if len(client.Endpoints()) != 2 {
+		t.Fatalf("after a sync, the client has %v", client.Endpoints())
 	}
-	return nil
+	h.expect("start", first.Start(), nil)
+	h.awaitListed(first, 2)
+	other.Kill()
+	must(client.Get(h.ctx, "k"))
 }
 
+func TestASyncTakesAClientsCallsOffAPausedReadReplica(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	other, paused := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(other, 2)
+	client := h.client(paused, other)
+	must(client.Get(h.ctx, "k"))
+	paused.Pause()
+	h.awaitListed(other, 1)
+	h.expect("sync", cluster.Poll(h.ctx, func() error {
+		ctx, cancel := context.WithTimeout(h.ctx, time.Second) // every second one goes to the paused replica
+		defer cancel()
+		return client.Sync(ctx)
+	}), nil)
+	for range 10 {
+		must(client.Put(h.ctx, "k", "v"))
+	}
+}
+
+// Promises: discovery-1.
 func TestMemberListIsAnsweredAfterTheOtherReadReplicaIsStopped(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	first, other := must(h.AddReadReplica()), must(h.AddReadReplica())
@@ -46,9 +64,10 @@ func TestMemberListIsAnsweredAfterTheOtherReadReplicaIsStopped(t *testing.T) {
 	must(client.MemberList(h.ctx))
 	h.expect("stop", first.Terminate(h.ctx), nil)
 	h.awaitListed(other, 1)
-	time.Sleep(time.Second) // a connection that has just opened is answered
-	_, err := client.MemberList(h.ctx)
-	knownbug.Fails(t, err)
+	time.Sleep(time.Second) // the client is no longer one that is starting
+	if list := must(client.MemberList(h.ctx)).Members; len(list) != 1 || list[0].Name != other.Name || list[0].ClientURLs[0] != other.ClientURL {
+		t.Errorf("it lists %v", list)
+	}
 }
 
 // awaitListed waits until a node names that many members.

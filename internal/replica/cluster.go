@@ -165,6 +165,7 @@ func (r *Replica) wireFeeds(position func() follow.Position) {
 	r.feeds = follow.NewServer(follow.ServerOptions{
 		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Donor: r.donor, Sifter: r.sifter,
 		Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
+		Outdated: func(cards []census.Card) { r.census.Saw(cards) },
 	})
 }
 

@@ -89,9 +89,3 @@ const (
 	// complaintGap is the least time between warnings about clients' certificates.
 	complaintGap = 10 * time.Second
 )
-
-// For age.go.
-const (
-	// firstCallsTime covers the calls of a tool, or of a client that is starting.
-	firstCallsTime = time.Second
-)

@@ -53,16 +53,14 @@ type Options struct {
 	Below func() []Card
 	// Ask returns the other members' answers from [Census.ServeBranch], or the upstream's from [Census.Serve].
 	Ask func(context.Context) ([][]byte, error)
-	// Tell takes a farewell to the upstream's [Census.Serve], if it can.
-	Tell func(context.Context, []byte)
 }
 
 // A Census keeps the latest account of all replicas.
 type Census struct {
 	Options
-	taking    wait.Mutex
-	latest    atomic.Pointer[account]
-	farewells farewells
+	taking wait.Mutex
+	latest atomic.Pointer[account]
+	seen   sightings
 }
 
 type account struct {
@@ -73,7 +71,7 @@ type account struct {
 
 // New returns a Census that has asked nobody yet.
 func New(o Options) *Census {
-	c := &Census{Options: o}
+	c := &Census{Options: o, seen: sightings{last: map[uint64]sighting{}}}
 	c.latest.Store(new(account))
 	return c
 }
@@ -120,6 +118,7 @@ func (c *Census) take(ctx context.Context) (account, error) {
 		cards, gone, malformed := decode(answer)
 		all.cards, all.gone, err = append(all.cards, cards...), append(all.gone, gone...), errors.Join(err, malformed)
 	}
+	c.seen.note(all.cards)
 	return all, err
 }
 
@@ -133,23 +132,17 @@ func distinct(cards []Card) []Card {
 	})
 }
 
-// Serve answers a downstream, or takes a farewell, which goes on up to a member.
-func (c *Census) Serve(ctx context.Context, farewell []byte) ([]byte, error) {
-	if len(farewell) > 0 {
-		cards, err := Decode(farewell)
-		for _, card := range cards {
-			c.passOn(ctx, card)
-		}
-		return nil, err
-	}
+// Serve answers a downstream.
+func (c *Census) Serve(ctx context.Context, _ []byte) ([]byte, error) {
 	cards, err := c.All(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return encode(cards, c.gone()), nil
+	return encode(cards, c.gone(cards)), nil
 }
 
 // ServeBranch answers another member.
 func (c *Census) ServeBranch(context.Context, []byte) ([]byte, error) {
-	return encode(c.Branch(), c.farewells.recent()), nil
+	cards := c.Branch()
+	return encode(cards, c.seen.besides(cards)), nil
 }

@@ -129,3 +129,23 @@ func TestOnlyReplicasThatShareClientsAreEvenedOut(t *testing.T) {
 		}
 	}
 }
+
+func TestSparesAreTheZonesUnfitAndLatelyGoneReadReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		at := func(url string, card Card) Card { card.ClientURLs = []string{url}; return card }
+		own := at("own", readReplica(1, "a", true))
+		c := among(own, at("unfit", readReplica(2, "a", false)), at("reused", readReplica(3, "b", true)))
+		c.Saw([]Card{at("gone", readReplica(4, "a", true)), at("reused", readReplica(5, "a", true)), at("far", readReplica(6, "b", true))})
+		expect := func(endpoints []Card, want ...uint64) {
+			t.Helper()
+			if got := each(c.Spares(endpoints), func(card Card) uint64 { return card.ID }); !slices.Equal(got, want) {
+				t.Errorf("got %v, want %v", got, want)
+			}
+		}
+		endpointIDs(t, c, "host")
+		expect([]Card{own, readReplica(7, "a", true)})
+		expect([]Card{own}, 2, 4)
+		time.Sleep(restartTime + time.Second)
+		expect([]Card{own}, 2)
+	})
+}

@@ -32,3 +32,23 @@ func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 	slices.SortFunc(chosen, func(a, b Card) int { return cmp.Compare(a.ID, b.ID) })
 	return chosen, nil
 }
+
+// Spares returns the other read replicas of this one's zone, which are unfit or have lately gone, if [Census.Endpoints]
+// has given a single replica. A client that kept just that one could not ask again once it is restarted in its turn.
+func (c *Census) Spares(endpoints []Card) (spares []Card) {
+	if len(endpoints) != 1 {
+		return nil
+	}
+	present := slices.Concat(c.Branch(), c.latest.Load().cards)
+	own, taken := present[0], map[string]bool{}
+	for i, card := range distinct(slices.Concat(endpoints, present, c.gone(present))) {
+		// An address can pass to a replica with another ID, zone or prefixes.
+		if i > 0 && own.sharesClients(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
+			spares = append(spares, card)
+		}
+		for _, url := range card.ClientURLs {
+			taken[url] = true
+		}
+	}
+	return spares[:min(len(spares), mostEndpoints-1)]
+}

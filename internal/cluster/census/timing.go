@@ -16,10 +16,8 @@ const (
 	takeLimit = 2 * time.Second
 )
 
-// For farewells.go.
+// For seen.go.
 const (
 	// restartTime outlasts the reboot of a machine.
 	restartTime = 15 * time.Minute
-	// farewellLimit is the most that a silent upstream adds to a stop.
-	farewellLimit = 300 * time.Millisecond
 )

@@ -35,3 +35,11 @@ func (s *session) changedCards() []byte {
 	s.sentCards = cards
 	return census.Encode(cards)
 }
+
+// setCards needs mu.
+func (s *Server) setCards(d *downstream, cards []census.Card) {
+	if s.Outdated != nil {
+		s.Outdated(d.cards)
+	}
+	d.cards = cards
+}

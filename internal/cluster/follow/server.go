@@ -33,6 +33,8 @@ type ServerOptions struct {
 	Donor    *snapshot.Donor
 	// Sifter feeds partial replicas. Optional.
 	Sifter *sift.Sifter
+	// Outdated is given a downstream's cards when it leaves, or sends others. Optional.
+	Outdated func([]census.Card)
 	// FanOut is the most downstreams to take. Zero goes by the cores.
 	FanOut  int
 	Metrics prometheus.Registerer
@@ -288,6 +290,7 @@ func (s *Server) placesTaken() (count int) {
 func (s *Server) drop(d *downstream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.setCards(d, nil)
 	same := func(other *downstream) bool { return other == d }
 	s.below, s.partial = slices.DeleteFunc(s.below, same), slices.DeleteFunc(s.partial, same)
 }
@@ -312,7 +315,7 @@ func (s *Server) hearAck(d *downstream, a ack, resume chan<- uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if cards != nil {
-		d.cards = cards
+		s.setCards(d, cards)
 	}
 	switch sent := s.Donor.LastSent(); {
 	case d.partial && a.Resume != 0:

@@ -1,6 +1,6 @@
 # Endpoint sync left a client with one read replica, and a rolling restart cost its lease
 
-**Status:** open in part.
+**Status:** fixed.
 
 **Found by** a model-run test of clients and connectors.
 
@@ -8,12 +8,15 @@
 
 **Cause.** MemberList names only the replicas that are fit at that moment. etcd's Go client replaces its whole list with the answer.
 
-**Fix.** A read replica that is stopped or drained tells its upstream, and censuses carry that for 15 minutes, in a field that earlier releases ignore. Meanwhile a Go client is refused a list of one, and so keeps what it has.
+**Fix.** Replicas remember for 15 minutes the read replicas that they have lost sight of, and censuses carry those in a field that earlier releases ignore.
+If a Go client is told of just one member, the addresses of the zone's unfit and absent replicas follow that member's own.
+Each has a zero before its port. gRPC then dials it anew, so a sync still takes calls off a paused or dark machine.
 
-**Failed try.** Filling a short list with absent replicas broke the promise that those named are fit, and `TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone`.
+**Failed tries.** Naming absent replicas as members broke the promise that those named are fit.
+Refusing a list of one did nothing after a crash, and [failed MemberList](member-list-refused-at-a-healthy-read-replica.md).
 
-**Cost.** In a zone of two, a Go program's own MemberList or Sync fails while one is stopped. A silent upstream adds 300 ms to a stop.
+**Cost.** That member's client URLs are not all its own, so `etcdctl --cluster` tries the absent ones too, as it does a dead member of etcd.
+A client that syncs keeps an unfit replica that still takes connections, like one that does not sync.
+Voters of an earlier release remember nobody, so under them a read replica knows only those that were in its own censuses.
 
-**What is left.** A client still gets a list of one after a crash or a longer absence, in its connection's first second, or under upstreams of an earlier release.
-
-**Test.** `TestASyncDuringARestartLeavesAClientBothItsReadReplicas`. `TestASyncAfterACrashLeavesAClientBothItsReadReplicas` is expected to fail.
+**Tests.** `TestASyncDuringARestartLeavesAClientBothItsReadReplicas`, `TestASyncAfterACrashLeavesAClientBothItsReadReplicas`, `TestASyncTakesAClientsCallsOffAPausedReadReplica`, `TestSparesAreTheZonesUnfitAndLatelyGoneReadReplicas`.

@@ -27,7 +27,7 @@ const (
 type Cards struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cards []*Card                `protobuf:"bytes,1,rep,name=cards,proto3" json:"cards,omitempty"`
-	// Read replicas that have lately said that they are stopping. Only answers have them.
+	// Read replicas that have lately gone. Only answers have them.
 	Gone          []*Card `protobuf:"bytes,2,rep,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
