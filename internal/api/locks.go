@@ -96,7 +96,7 @@ func (s lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (r
 			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 				return errSessionExpired
 			}
-			if !errors.Is(err, errSessionExpired) || !s.takenBack(ctx, c) || ctx.Err() != nil {
+			if !errors.Is(err, errSessionExpired) || !s.lapsed(ctx, c) && !s.takenBack(ctx, c) || ctx.Err() != nil {
 				return err
 			}
 		}
@@ -213,7 +213,7 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 	}
 	rewrite.Key, rewrite.Lease = own.Key, lease
 	c := contender{key: own, began: began, private: private}
-	if s.replica.Version() >= state.WithdrawalsSince && !s.replica.Migration().Active() {
+	if s.listsCalls() {
 		c.id = state.NewCallID()
 	}
 	lasting, cancel := pastCaller(ctx)
@@ -281,7 +281,7 @@ func (s lockService) takenBack(ctx context.Context, c contender) bool {
 
 // awaitTurn waits for each older key to go, the youngest first, so that a release wakes one waiter.
 func (s lockService) awaitTurn(ctx context.Context, c contender, lost error) (*pb.ResponseHeader, error) {
-	look := c.look()
+	look, waits := c.look(), false
 	for {
 		seen, err := patiently[*pb.TxnResponse](ctx, s.server, look)
 		if err != nil {
@@ -291,14 +291,43 @@ func (s lockService) awaitTurn(ctx context.Context, c contender, lost error) (*p
 			return nil, lost
 		}
 		ahead := seen.Responses[0].GetResponseRange().Kvs
-		if len(ahead) == 0 {
+		switch {
+		case len(ahead) == 0 && !waits:
 			return seen.Header, nil
+		case len(ahead) == 0:
+			if err := s.advance(ctx, c, state.CallWins); err != nil && !errors.Is(err, state.ErrWithdrawn) {
+				return nil, err
+			}
+			waits = false
+			continue // the key may have gone meanwhile
+		case !waits && c.id != 0:
+			if err := s.advance(ctx, c, state.CallWaits); err != nil && !errors.Is(err, state.ErrWithdrawn) {
+				return nil, err
+			}
+			waits = true
 		}
 		watched := &pb.WatchCreateRequest{Key: ahead[0].Key, StartRevision: seen.Header.Revision + 1}
 		if err := s.follow(ctx, watched, func(event *mvccpb.Event) bool { return event.Type != mvccpb.Event_DELETE }); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// advance tells the state how far a call has got. Like patiently, it outlasts an election or an overload.
+func (s lockService) advance(ctx context.Context, c contender, stage state.CallStage) error {
+	for s.replica.Verdict().ForStream(health.Data) != health.Redirect {
+		err := s.replica.Writes().Commit(ctx, state.AdvanceCall(c.key.Key, c.id, stage)).Err
+		if err == nil || errors.Is(err, state.ErrWithdrawn) || errors.Is(err, rpctypes.ErrGRPCCorrupt) || !wait.Sleep(ctx, readyPoll) {
+			return err
+		}
+		s.credential(ctx) // waiting is a use of the token
+	}
+	return refusal.ErrDisputed
+}
+
+// lapsed reports whether a key that has gone went because this replica was away when its turn came.
+func (s lockService) lapsed(ctx context.Context, c contender) bool {
+	return c.id != 0 && errors.Is(s.advance(ctx, c, state.CallWaits), state.ErrWithdrawn)
 }
 
 // confirmCaller returns the revision, if the caller is still there after a read round. A put cannot be called back,

@@ -11,24 +11,10 @@ import (
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// Promises: lock-1, lock-2.
-func TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
-	knownbug.Fails(t, start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}}).endACampaignThatGoHasTakenOver(30*time.Second))
-}
-
 func TestBelowVersion5AWaiterThatLeftBeforeItsTurnHoldsNothing(t *testing.T) {
 	d := startDeparture(t, holdFourth)
 	d.expect("unlock", d.holder.Unlock(d.ctx), nil)
 	d.Heal()
-	knownbug.Fails(t, d.holdsNothing())
-}
-
-func TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing(t *testing.T) {
-	d := startDeparture(t)
-	d.expect("unlock", d.holder.Unlock(d.ctx), nil)
-	d.cutOff.Kill()
-	d.Heal()
-	d.expect("start", d.cutOff.Start(), nil)
 	knownbug.Fails(t, d.holdsNothing())
 }
 

@@ -188,3 +188,36 @@ func TestWaitersThatLeaveTogetherTakeOneWriteEach(t *testing.T) {
 		})
 	}
 }
+
+// Promises: lock-1, lock-2.
+func TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
+	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(2*time.Second), nil)
+}
+
+func TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing(t *testing.T) {
+	d := startDeparture(t)
+	d.expect("unlock", d.holder.Unlock(d.ctx), nil)
+	d.cutOff.Kill()
+	d.expect("lock behind its key", d.holder.Lock(d.ctx), nil)
+	if must(d.client.TimeToLive(d.ctx, d.waiter.Lease())).TTL <= 0 {
+		t.Error("the key held until its lease ended")
+	}
+}
+
+func TestAWaiterWhoseTurnLapsedInACutQueuesAgain(t *testing.T) {
+	h := start(t, cluster.Options{Size: 3, Proxy: true})
+	client, cutOff := h.client(must(h.Leader(h.ctx))), h.follower()
+	holder, won := concurrency.NewMutex(must(concurrency.NewSession(client)), "l"), make(chan error, 1)
+	h.expect("lock", holder.Lock(h.ctx), nil)
+	request := &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}
+	go func() { won <- second(v3lockpb.NewLockClient(cutOff.Conn()).Lock(h.ctx, request)) }()
+	h.expect("wait", cutOff.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	h.Partition(cluster.Reset, cutOff)
+	h.expect("unlock", holder.Unlock(h.ctx), nil)
+	h.expect("lock behind its key", holder.Lock(h.ctx), nil)
+	h.Heal()
+	h.expect("unlock again", holder.Unlock(h.ctx), nil)
+	h.expect("win", <-won, nil)
+	h.expectOnlyTheHolder(client)
+}

@@ -36,7 +36,8 @@ const (
 
 var (
 	barredKey = schema.ContenderCalls.From
-	errBarred = status.Error(codes.Aborted, "swapline: the call has been withdrawn")
+	// ErrWithdrawn refuses a step of a call that has been withdrawn, or whose turn has lapsed.
+	ErrWithdrawn = status.Error(codes.Aborted, "swapline: the call has been withdrawn")
 )
 
 // A CallID names one call of the Lock or Election service.
@@ -49,6 +50,7 @@ func NewCallID() CallID { return 1 + rand.N[CallID](1<<62) }
 type call struct {
 	id    CallID
 	putAt int64
+	stage CallStage
 }
 
 func indexOfCall(calls []call, id CallID) int {
@@ -74,8 +76,8 @@ func isContenderKey(key []byte, lease int64) bool {
 	return lease != 0 && bytes.HasSuffix(key, strconv.AppendInt(append(suffix[:0], '/'), lease, 16))
 }
 
-// contendedKey returns the contender's key that a transaction begins by comparing and putting, or nil.
-func contendedKey(t *pb.TxnRequest) []byte {
+// ContendedKey returns the contender's key that a transaction begins by comparing and putting, or nil.
+func ContendedKey(t *pb.TxnRequest) []byte {
 	if len(t.GetCompare()) == 0 || len(t.Success) == 0 {
 		return nil
 	}
@@ -90,7 +92,7 @@ func callOf(t *pb.TxnRequest) CallID {
 	if len(t.Success) != 1 || len(t.Failure) != 2 {
 		return 0
 	}
-	key, read := contendedKey(t), t.Failure[1].GetRequestRange()
+	key, read := ContendedKey(t), t.Failure[1].GetRequestRange()
 	if key == nil || !bytes.Equal(key, t.Failure[0].GetRequestPut().GetKey()) || !bytes.Equal(key, read.GetKey()) {
 		return 0
 	}
@@ -107,7 +109,7 @@ func loadCalls(r backend.Reader, list []byte) (calls []call, _ error) {
 	stored, err := r.Get(schema.MetaBucket, list)
 	d := schema.Decoder{Rest: stored}
 	for len(d.Rest) > 0 {
-		calls = append(calls, call{CallID(d.Int()), d.Int()})
+		calls = append(calls, call{CallID(d.Int()), d.Int(), CallStage(d.Int())})
 	}
 	if d.Bad {
 		return nil, schema.Damaged("malformed calls of a contender")
@@ -118,7 +120,7 @@ func loadCalls(r backend.Reader, list []byte) (calls []call, _ error) {
 func storeCalls(b *backend.Batch, list []byte, calls []call) {
 	var stored []byte
 	for _, c := range calls {
-		stored = schema.AppendInt(schema.AppendInt(stored, int64(c.id)), c.putAt)
+		stored = schema.AppendInt(schema.AppendInt(schema.AppendInt(stored, int64(c.id)), c.putAt), int64(c.stage))
 	}
 	b.Put(schema.MetaBucket, list, stored)
 }
@@ -134,6 +136,7 @@ func (u *update) dropCalls(v *version) error {
 	calls, err := callsOn(u.r, v)
 	if calls != nil {
 		u.batch.Delete(schema.MetaBucket, callsKey(v))
+		u.batch.Delete(schema.MetaBucket, waiterKey(v))
 	}
 	return err
 }
@@ -157,32 +160,39 @@ func (u *update) addCall(old, next *version) error {
 	if old.live() && calls == nil {
 		return err
 	}
+	if allWait(calls) {
+		u.batch.Delete(schema.MetaBucket, waiterKey(old))
+	}
 	if len(calls) >= mostCalls {
 		calls = slices.Replace(calls, 0, 2, call{putAt: calls[1].putAt})
 	}
-	storeCalls(u.batch, callsKey(next), append(calls, call{u.call, next.at.revision}))
+	storeCalls(u.batch, callsKey(next), append(calls, call{id: u.call, putAt: next.at.revision}))
 	return nil
 }
 
 // admitContender refuses a call that has been withdrawn, and drops the list of a key that a client library contends with.
 func (u *update) admitContender(req proto.Message) error {
 	txn, _ := req.(*pb.TxnRequest)
-	key := contendedKey(txn)
+	key := ContendedKey(txn)
 	if key == nil {
 		return nil
 	}
 	if id := callOf(txn); id != 0 {
-		barred, err := loadCalls(u.r, barredKey)
-		if indexOfCall(barred, id) >= 0 {
-			return errBarred
-		}
-		return err
+		return u.refuseBarred(id)
 	}
 	v, err := u.newest(key)
 	if err != nil {
 		return err
 	}
 	return u.dropCalls(&v)
+}
+
+func (u *update) refuseBarred(id CallID) error {
+	barred, err := loadCalls(u.r, barredKey)
+	if indexOfCall(barred, id) >= 0 {
+		return ErrWithdrawn
+	}
+	return err
 }
 
 // A Withdrawal ends a call that has failed. It deletes the call's key, unless anyone else may hold
@@ -197,9 +207,12 @@ type Withdrawal struct {
 }
 
 // Command encodes it.
-func (w Withdrawal) Command() Command {
+func (w Withdrawal) Command() Command { return w.command(callEntered) }
+
+// command encodes a later stage in place of the withdrawal, if it is given one.
+func (w Withdrawal) command(stage CallStage) Command {
 	body := schema.AppendBytes(nil, w.Key)
-	for _, field := range [...]int64{int64(w.Call), w.Began, w.PutAt} {
+	for _, field := range [...]int64{int64(w.Call), w.Began, w.PutAt, int64(stage)} {
 		body = schema.AppendInt(body, field)
 	}
 	return envelope{kind: kindWithdraw, credential: Server}.around(body)
@@ -208,7 +221,8 @@ func (w Withdrawal) Command() Command {
 func (u *update) withdraw(e envelope) error {
 	d := schema.Decoder{Rest: e.body}
 	w := Withdrawal{Key: d.Bytes(), Call: CallID(d.Int()), Began: d.Int(), PutAt: d.Int()}
-	if d.Bad || !e.credential.IsServer() || w.Call == 0 || len(w.Key) == 0 || len(w.Key) > schema.MaxKeyBytes {
+	stage := CallStage(d.Int())
+	if d.Bad || !e.credential.IsServer() || (w.Call == 0) != (stage == callLapses) || len(w.Key) == 0 || len(w.Key) > schema.MaxKeyBytes {
 		return schema.ErrMalformed
 	}
 	v, err := u.newest(w.Key)
@@ -216,14 +230,22 @@ func (u *update) withdraw(e envelope) error {
 		return err
 	}
 	calls, err := callsOn(u.r, &v)
+	u.limit = 0 // mostRivals is the limit
+	switch {
+	case err != nil:
+		return err
+	case stage == callLapses:
+		return u.lapse(&v, calls, w.PutAt)
+	case stage != callEntered:
+		return u.advanceCall(&v, calls, w.Call, stage)
+	}
 	i := indexOfCall(calls, w.Call)
 	if i < 0 {
-		if err == nil && w.PutAt == 0 {
+		if w.PutAt == 0 {
 			err = u.bar(w.Call)
 		}
 		return err
 	}
-	u.limit = 0 // mostRivals is the limit
 	calls = slices.Delete(calls, i, i+1)
 	goes := len(calls) == 0
 	if !goes && calls[len(calls)-1].putAt <= w.Began {
@@ -235,7 +257,7 @@ func (u *update) withdraw(e envelope) error {
 	if goes {
 		return u.deleteRange(&pb.DeleteRangeRequest{Key: w.Key})
 	}
-	storeCalls(u.batch, callsKey(&v), calls)
+	u.setCalls(&v, calls)
 	return nil
 }
 

@@ -125,7 +125,7 @@ func TestACallThatWasWithdrawnBeforeItCameWritesNoKey(t *testing.T) {
 	for id := range CallID(mostBarred + 1) {
 		c.withdraw(Withdrawal{Key: []byte(contenderKey), Call: id + 1}, 0)
 	}
-	wantError(t, c.try(Server, Contend(2, putLeased(contenderKey, contenderLease))).Err, errBarred)
+	wantError(t, c.try(Server, Contend(2, putLeased(contenderKey, contenderLease))).Err, ErrWithdrawn)
 	same(t, "barred calls", len(read(c.node, func(r backend.Reader) ([]call, error) { return loadCalls(r, barredKey) })), mostBarred)
 	c.withdraw(c.call(), 0)
 }
@@ -136,5 +136,38 @@ func TestNoCallIsListedBelowVersion5(t *testing.T) {
 		c := newContest(t, version)
 		c.call()
 		same(t, "lists", c.lists(), want)
+	}
+}
+
+// Promises: lock-1, lock-2.
+func TestATurnLapsesOnlyIfEveryCallStillWaits(t *testing.T) {
+	advance := func(c contest, w Withdrawal, stage CallStage) {
+		c.check(c.applyCommand(AdvanceCall(w.Key, w.Call, stage), true).Err)
+	}
+	for name, one := range map[string]struct {
+		then func(contest, Withdrawal)
+		left int
+	}{
+		"nobody comes":            {func(contest, Withdrawal) {}, 0},
+		"it wins":                 {func(c contest, w Withdrawal) { advance(c, w, CallWins); advance(c, w, CallWaits) }, 1},
+		"it is retried":           {func(c contest, _ Withdrawal) { c.call() }, 1},
+		"its retry fails":         {func(c contest, _ Withdrawal) { c.withdraw(c.call(), 1) }, 0},
+		"a library takes it over": {func(c contest, _ Withdrawal) { c.callAsLibrary() }, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newContest(t, compat.Fifth)
+			untaken := func() int {
+				return len(read(c.node, func(r backend.Reader) ([]Turn, error) { return UntakenTurns(t.Context(), r) }))
+			}
+			w := c.call()
+			advance(c, w, CallWaits)
+			same(t, "turns behind a holder", untaken(), 0)
+			c.do(&pb.DeleteRangeRequest{Key: []byte("l/holder")})
+			one.then(c, w)
+			same(t, "turns", untaken(), 1-one.left)
+			c.check(c.applyCommand(Turn{contenderKey, w.PutAt}.Lapse(), true).Err)
+			same(t, "keys left", int(c.get(keys(contenderKey, "")).Count), one.left)
+			same(t, "turns afterwards", untaken(), 0)
+		})
 	}
 }

@@ -53,3 +53,9 @@ const (
 	// usualGap is the most time between two points of a replica that has been running.
 	usualGap = 5 * time.Second
 )
+
+// For turns.go.
+const (
+	// turnLimit outlasts an election, and a client's move to another replica.
+	turnLimit = 10 * time.Second
+)

@@ -1,13 +1,19 @@
-# A waiter's key stays if its replica dies
+# A waiter's key stayed if its replica died
 
-**Status:** open.
+**Status:** fixed from cluster version 5.
 
 **Found by** a model-run reading of the manual against the code.
 
-**How it shows.** A waiter hangs up at a replica that is cut off, and that replica is killed. The key later holds for nobody, until its lease ends.
+**How it showed.** A waiter hung up at a replica that was cut off, and that replica was killed. The key later held for nobody, until its lease ended.
 
-**Cause.** Only that replica's memory knows that the call has ended.
+**Cause.** Only that replica's memory knew that the call had ended.
 
-**Way that was weighed.** It has not been built. The state's list could name each call's replica, which would withdraw its calls at a start. But it cannot know then which of them had won, so that is safe only for a key whose turn has not come.
+**Fix.** A call that has to wait says so in the log, and again before it tells its client that it has won (`state/waiter.go`).
+The leader deletes a key that has been the oldest for 10 s while all of its calls still wait (`upkeep/turns.go`). The log orders that against a win, a retry and a library's takeover, so no holder loses its key.
 
-**Test.** `TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing` is expected to fail.
+**Not chosen:** a replica withdraws its calls when it starts. It may never start, and cannot know which of them had won.
+
+**Cost.** Two more log entries for a call that waits, of which one delays the handover. A waiter whose replica is cut off for 10 s of its turn loses its place: Lock queues again, and Campaign fails.
+A replica that dies between a commit and its next step, whether that is the reply or the note that the call waits, leaves an unknown outcome, as for any write.
+
+**Tests.** `TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing`, `TestAWaiterWhoseTurnLapsedInACutQueuesAgain`, `TestATurnLapsesOnlyIfEveryCallStillWaits`.

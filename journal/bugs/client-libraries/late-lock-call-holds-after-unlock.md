@@ -13,6 +13,8 @@
 That left a fault that begins between the round and the put's commit. No comparison can stop such a put, as a key that was locked and unlocked is like one that never was.
 So each call now has an ID in [the state's list](withdrawal-gives-go-election-two-leaders.md), by which it is withdrawn even if its key is the oldest or its put had no answer. The state refuses a put that comes after its withdrawal, for the last 1,024 such calls.
 
+**Below version 5** no safe fix is known. A Go `Mutex` that reaches etcd or an earlier release takes the oldest key over without leaving any trace. The store is then the same whether that key is held or abandoned, and deleting it can give two holders.
+
 **Cost.** One more read round for each call.
 
 **Tests.** `TestACallThatEndedAtACutOffReplicaTakesNoLockAfterwards`, `TestACallThatEndsWhileItsKeyIsOnItsWayHoldsNothing`, `TestACallWhoseWriteIsNotAnsweredHoldsNothing`, `TestACallThatWasWithdrawnBeforeItCameWritesNoKey`.
