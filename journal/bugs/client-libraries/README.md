@@ -7,12 +7,14 @@
 | Entry | About | Status |
 |---|---|---|
 | [clean-stop-leaves-lock-waiters-keys](clean-stop-leaves-lock-waiters-keys.md) | A clean stop left the keys of thousands of lock waiters | fixed |
-| [dead-replica-keeps-a-waiters-key](dead-replica-keeps-a-waiters-key.md) | A waiter's key stays if its replica dies | open |
+| [dead-replica-keeps-a-waiters-key](dead-replica-keeps-a-waiters-key.md) | A waiter's key stayed if its replica died | fixed from version 5 |
 | [drain-fails-calls-behind-nginx](drain-fails-calls-behind-nginx.md) | Behind nginx, a drained replica failed calls | fixed |
 | [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | fixed |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | open |
-| [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | open in part |
+| [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | fixed |
+| [member-list-refused-at-a-healthy-read-replica](member-list-refused-at-a-healthy-read-replica.md) | MemberList was refused at the last fit read replica | fixed |
+| [node-reads-did-not-fail-over](node-reads-did-not-fail-over.md) | Node's reads failed when one of its three endpoints was cut off | fixed |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
 | [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
 | [large-event-silences-etcd3gw-watch](large-event-silences-etcd3gw-watch.md) | A watch response of over 64 KiB of JSON silenced etcd3gw's watch | fixed |
@@ -25,7 +27,7 @@
 | [retried-campaign-loses-its-key](retried-campaign-loses-its-key.md) | A Campaign call that had ended deleted the key of its retry | fixed from version 5 |
 | [retried-lock-waiter-keeps-its-key](retried-lock-waiter-keeps-its-key.md) | A waiter that asked again and then gave up kept its key | fixed |
 | [dark-endpoint-costs-leases](dark-endpoint-costs-leases.md) | A dark endpoint costs a Go client with no pings its leases | open |
-| [withdrawal-gives-go-election-two-leaders](withdrawal-gives-go-election-two-leaders.md) | A Campaign call that had ended deletes the key of a waiting Go Election | fixed from version 5 |
+| [withdrawal-gives-go-election-two-leaders](withdrawal-gives-go-election-two-leaders.md) | A Campaign call that had ended deletes the key of a waiting Go Election | fixed |
 | [restart-silences-watches-behind-grpc-proxy](restart-silences-watches-behind-grpc-proxy.md) | A restart silenced watches behind etcd's grpc-proxy once their token had expired | fixed |
 | [proxy-behind-nginx-still-silenced](proxy-behind-nginx-still-silenced.md) | With nginx between etcd's grpc-proxy and the cluster, a new password still silenced other users' watches | fixed |
 | [node-watch-silent-after-proxy-refusal](node-watch-silent-after-proxy-refusal.md) | Behind etcd's grpc-proxy, a Node client's ended watch silenced all later watches of its key | fixed |

@@ -24,5 +24,6 @@
 | [hold-learnt-late](hold-learnt-late.md) | A lagging voter spent held time, or kept too much | fixed |
 | [hold-waited-for-long-leases](hold-waited-for-long-leases.md) | Machines that were not due counted as absent | fixed |
 | [hold-missed-a-fleet-that-reconnected](hold-missed-a-fleet-that-reconnected.md) | The automatic hold missed a fleet that had reconnected | fixed |
+| [third-of-a-fleet-started-a-hold](third-of-a-fleet-started-a-hold.md) | The death of a third of a fleet started an automatic hold | fixed |
 | [hold-ended-without-machines-that-were-not-due](hold-ended-without-machines-that-were-not-due.md) | An automatic hold ended with much of the fleet still out | fixed |
 | [short-lease-has-no-margin-at-a-muted-endpoint](short-lease-has-no-margin-at-a-muted-endpoint.md) | With a password or at a read replica, a lease of 3 s barely outlives a muted endpoint | open |
