@@ -55,7 +55,6 @@ func TestASyncTakesAClientsCallsOffAPausedReadReplica(t *testing.T) {
 	}
 }
 
-// Promises: discovery-1.
 func TestMemberListIsAnsweredAfterTheOtherReadReplicaIsStopped(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	first, other := must(h.AddReadReplica()), must(h.AddReadReplica())
