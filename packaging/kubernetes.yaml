@@ -48,6 +48,7 @@ metadata: {name: swapline}
 spec:
   serviceName: swapline-peers
   replicas: 3 # as in --initial-cluster
+  minReadySeconds: 6 # npm's etcd3 shuns an endpoint for 5 s after it was down
   podManagementPolicy: Parallel # founders wait for each other
   selector:
     matchLabels: {app.kubernetes.io/name: swapline}
