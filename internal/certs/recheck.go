@@ -10,7 +10,7 @@ import (
 )
 
 // recheckEvery, with the time to read the files, is how long a connection stays open once they no longer admit its certificate.
-const recheckEvery = time.Second
+const recheckEvery = 250 * time.Millisecond
 
 // openConns are the connections that a Store checks again whenever it loads new files. One
 // timer serves them all. While the files stay as they are, an old connection costs nothing.

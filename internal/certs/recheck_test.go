@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/swapline/swapline/internal/certs/certstest"
 )
@@ -55,4 +57,22 @@ func TestOpenConnectionsAreCheckedOnlyWhenFilesChange(t *testing.T) {
 	if s.recheck(); hangUps != 1 {
 		t.Errorf("it was closed %d times", hangUps)
 	}
+}
+
+// Of the 2 s that are promised, a huge list on busy processors needs all that it can get.
+func TestARevocationLeavesMostOfItsTimeForReadingTheList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca := certstest.Authority(t, "ca")
+		list := ca.Revoke(t)
+		s := open(t, ca.Issue(t, "server"), Files{Authorities: certstest.Bundle(t, ca), Revocations: list})
+		for _, name := range []string{"at any moment", "just after a look"} {
+			client, closed := ca.Issue(t, name), make(chan struct{})
+			s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { close(closed) })
+			certstest.Replace(t, list, ca.Revoke(t, client))
+			revoked := time.Now()
+			if <-closed; time.Since(revoked) > 500*time.Millisecond {
+				t.Errorf("a list that came %s was read after %v", name, time.Since(revoked))
+			}
+		}
+	})
 }

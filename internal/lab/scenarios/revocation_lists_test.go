@@ -15,6 +15,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A fleet's connections are of all ages, and its revocation list is published again and again.
@@ -73,6 +75,28 @@ func TestOpenConnectionsKeepNoReplacedRevocationList(t *testing.T) {
 }
 
 func TestRevocationInAHugeListClosesItsConnectionInTime(t *testing.T) {
+	if err := revokeInAHugeList(t, func(*stage) {}); err != nil {
+		t.Error(err)
+	}
+}
+
+// The replica runs for a fiftieth of the time.
+func TestRevocationInAHugeListClosesItsConnectionInTimeOnAStarvedReplica(t *testing.T) {
+	knownbug.FailsAtTimes(t, revokeInAHugeList(t, func(s *stage) {
+		var starving sync.WaitGroup
+		t.Cleanup(starving.Wait)
+		starving.Go(func() {
+			for ; t.Context().Err() == nil; time.Sleep(2 * time.Millisecond) {
+				s.Node(0).Pause()
+				time.Sleep(100 * time.Millisecond)
+				s.Node(0).Resume()
+			}
+		})
+	}))
+}
+
+// revokeInAHugeList calls before just ahead of the revocation, and returns an error if the connection closes late.
+func revokeInAHugeList(t *testing.T, before func(*stage)) error {
 	const entries, promised = 1_500_000, 2500 * time.Millisecond
 	authority := certstest.Authority(t, "clients")
 	machine, list := authority.Issue(t, "machine"), authority.Revoke(t)
@@ -86,12 +110,14 @@ func TestRevocationInAHugeListClosesItsConnectionInTime(t *testing.T) {
 		return err
 	})
 
+	before(s)
 	s.must(os.Rename(list+".new", list))
 	began := time.Now()
 	defer func() { t.Log("it took", time.Since(began)) }()
 	if !client.ActiveConnection().WaitForStateChange(s.within(promised), connectivity.Ready) {
-		t.Errorf("the connection was still open after %v", promised)
+		return fmt.Errorf("the connection was still open after %v", promised)
 	}
+	return nil
 }
 
 // padded returns the list at path in DER form, with so many more entries.
