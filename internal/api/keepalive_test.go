@@ -17,6 +17,8 @@ import (
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // soleVoter runs a cluster of one inside the test.
@@ -52,19 +54,24 @@ func (o overtaken) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	return k.answer([]*keepAlive{{id: revoked, came: time.Now()}, {id: revoked, came: time.Now(), ttl: 600}})
 }
 
-func TestNoTTLFollowsTheZeroOfALease(t *testing.T) {
-	voter := soleVoter(t)
+func serveLeases(t *testing.T, voter *server, service pb.LeaseServer) *grpc.ClientConn {
+	t.Helper()
 	front, err := rpc.NewServer(rpc.Options{Logger: voter.log, Metrics: prometheus.NewRegistry()})
 	storetest.Must(t, err)
-	defer front.Shutdown(context.Background())
-	pb.RegisterLeaseServer(front, overtaken{server: voter})
+	t.Cleanup(func() { front.Shutdown(context.Background()) })
+	pb.RegisterLeaseServer(front, service)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	storetest.Must(t, err)
 	go func() { _ = front.Serve(rpc.Listener{Listener: listener}) }()
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	storetest.Must(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
 
+func TestNoTTLFollowsTheZeroOfALease(t *testing.T) {
+	voter := soleVoter(t)
+	conn := serveLeases(t, voter, overtaken{server: voter})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	var ttls []int64
@@ -78,5 +85,33 @@ func TestNoTTLFollowsTheZeroOfALease(t *testing.T) {
 	}
 	if want := []int64{0, 0}; !slices.Equal(ttls, want) {
 		t.Errorf("the stream gave TTLs of %v, want %v", ttls, want)
+	}
+}
+
+// forecast tells of a lease's end at revision 1, as a leader does whose own file is held up there.
+type forecast struct {
+	pb.UnimplementedLeaseServer
+	server *server
+}
+
+func (f forecast) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	k := &keepAliveStream{server: f.server, stream: stream, call: rpc.StreamOf(stream.Context())}
+	return k.answer([]*keepAlive{{id: 7, came: time.Now(), revision: 1}})
+}
+
+func TestTheForecastEndOfALeaseIsNotBelowItsReplicasRevision(t *testing.T) {
+	voter := soleVoter(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	waittest.Until(t, "a write", func() bool {
+		_, err := voter.commit(ctx, state.Server, &pb.PutRequest{Key: []byte("k")})
+		return err == nil && voter.reads.Revision() > 1
+	})
+	shown := voter.reads.Revision()
+	stream, err := pb.NewLeaseClient(serveLeases(t, voter, forecast{server: voter})).LeaseKeepAlive(ctx, grpc.WaitForReady(true))
+	storetest.Must(t, err)
+	reply, err := stream.Recv()
+	if storetest.Must(t, err); reply.TTL != 0 || reply.Header.Revision < shown {
+		t.Errorf("got %v from a replica at revision %d", reply, shown)
 	}
 }

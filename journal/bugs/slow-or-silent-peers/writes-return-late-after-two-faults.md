@@ -1,0 +1,14 @@
+# Writes return late after two faults at once
+
+**Status:** open. See the [known issue](../../../docs/known-issues.md#writes-return-late-after-two-faults-at-once).
+
+**Found by** [the simulator's seed 65](../../decisions/development/steady-tests.md), and [a model-run test of identity](../../reviews/breaking-identity.md). Both miss the target of 1 s for a failover, and lose nothing. Both are now staged in the simulator. No fix was built.
+
+**A second round.** Five voters are 15 ms apart, with syncs of 20 ms. Thirty pauses of the leader each cost under 1 s. When the survivors' links also broke for 100 ms during the election, ten runs of ten had a late failover, of 1.0 to 2.2 s.
+Voters stand in turns that each cover a request's way, and raft's own timer takes over after some rounds. Shorter turns would split more votes.
+
+**An emptied voter beside a reboot.** Writes stopped for 2.9 to 3.7 s in ten runs, and for 5 to 7 s on processes. The rebooted follower may not acknowledge the leader until it has heard from the third voter, which no longer exists.
+In one run, the leader stepped down and found that voter emptied after 2.2 s, and the follower gave the leader up 1.2 s later.
+A leader that looked for emptied voters, and stepped down at once, could save most of that. It would be a second way into the waiver, which is the one rule that can give up writes, for a few seconds in a rare case.
+
+**Tests.** `TestWritesReturnInASecondThoughAnElectionTakesTwoRounds` and `TestWritesReturnInASecondAfterARebootBesideAnEmptiedVoter` are expected to fail.
