@@ -9,6 +9,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Raft has no more use for the entry, so nothing but the feed reads it before the next start.
@@ -17,7 +21,27 @@ func TestLogDamageThatOnlyAFeedMeetsIsReported(t *testing.T) {
 	voter := s.Node(0)
 	reader := s.addOutpost() // with a file of its own, or it would return for one and read no entry
 	s.must(reader.Terminate(s.within(patience)))
+	s.damageOldEntry(voter)
+	s.run(reader)
+	s.awaitLog(voter, "this disk cannot be trusted")
+}
 
+// The scrub reads a storage file of this size in one step, and takes one every 4 s.
+func TestScrubFindsDamageInTheLog(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	s.damageOldEntry(voter)
+	knownbug.Fails(t, cluster.Poll(s.within(12*time.Second), func() error {
+		if !strings.Contains(voter.Log(), "this disk cannot be trusted") {
+			return errors.New("the damage has not been reported")
+		}
+		return nil
+	}))
+}
+
+// damageOldEntry changes a byte in an entry that the voter has applied, and no longer has in memory.
+func (s *stage) damageOldEntry(voter *node) {
+	s.t.Helper()
 	const value = "missed by the reader"
 	s.put(voter, "saved", value)
 	for range 24 { // these take that entry out of memory
@@ -30,7 +54,4 @@ func TestLogDamageThatOnlyAFeedMeetsIsReported(t *testing.T) {
 	s.must(err)
 	_, err = file.WriteAt([]byte("?"), int64(bytes.Index(content, []byte(value))))
 	s.must(errors.Join(err, file.Close()))
-
-	s.run(reader)
-	s.awaitLog(voter, "this disk cannot be trusted")
 }

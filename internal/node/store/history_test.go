@@ -11,6 +11,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
@@ -146,6 +147,17 @@ func TestOnlyAFileThatHasGoneOnFromTheDiskIsTaken(t *testing.T) {
 		storetest.Equal(t, name, errors.Is(store.RequireContinuation(d.Store, file.View()), epoch.ErrForked), c.refused)
 		file.Discard()
 	}
+}
+
+func TestASoundDiskThatMissedVeryManyElectionsTakesAFile(t *testing.T) {
+	d, donor := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+	lead(d, 2, 72)
+	for i := range uint64(epoch.Kept + 1) {
+		lead(donor, 2+i, 72+i)
+	}
+	file := d.StageFrom(t, donor)
+	defer file.Discard()
+	knownbug.Fails(t, store.RequireContinuation(d.Store, file.View()))
 }
 
 func TestABlankDiskHasTheHistoryThatAdmittedItUntilItsFirstFile(t *testing.T) {
