@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -21,16 +22,33 @@ import (
 // follow watches on behalf of the call that ctx belongs to, until visit returns false. It also returns
 // nil if the watch is lost, as to a compaction: the caller reads again, which reports any lasting cause.
 func (s *server) follow(ctx context.Context, watched *pb.WatchCreateRequest, visit func(*mvccpb.Event) bool) error {
+	for next := watched.StartRevision; ; {
+		rest := proto.CloneOf(watched)
+		rest.StartRevision = next
+		err := s.followOnce(ctx, rest, func(event *mvccpb.Event) bool {
+			next = event.Kv.ModRevision + 1
+			return visit(event)
+		})
+		if !errors.Is(err, errWatchMoved) {
+			return err
+		}
+	}
+}
+
+// errWatchMoved says that a stop has ended the watch between two revisions. Its call has streamGrace to go.
+var errWatchMoved = errors.New("the watch was moved")
+
+func (s *server) followOnce(ctx context.Context, watched *pb.WatchCreateRequest, visit func(*mvccpb.Event) bool) error {
 	call := rpc.StreamOf(ctx)
 	call.Claim().Release() // what the caller read before is done with
 	if err := s.awaitReady(ctx, call); err != nil {
 		return err
 	}
-	watching, stop := context.WithCancel(ctx)
+	watching, stop := context.WithCancelCause(ctx)
 	sink := innerSink{server: s, call: call, ctx: watching, stop: stop, events: make(chan *mvccpb.Event)}
 	stream := s.replica.Watches().Open(sink)
 	defer stream.Close()
-	defer stop()
+	defer stop(nil)
 	stream.Handle(watching, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watched}})
 	for inUse := time.Tick(s.tokenTTL / 4); ; {
 		select {
@@ -41,7 +59,9 @@ func (s *server) follow(ctx context.Context, watched *pb.WatchCreateRequest, vis
 				return nil
 			}
 		case <-watching.Done():
-			wait.Sleep(ctx, readyPoll)
+			if wait.Sleep(ctx, readyPoll) && errors.Is(context.Cause(watching), rpctypes.ErrGRPCStopped) {
+				return errWatchMoved
+			}
 			return status.FromContextError(ctx.Err()).Err()
 		}
 	}
@@ -52,7 +72,7 @@ type innerSink struct {
 	server *server
 	call   *rpc.Stream
 	ctx    context.Context
-	stop   context.CancelFunc
+	stop   context.CancelCauseFunc
 	events chan *mvccpb.Event
 }
 
@@ -60,7 +80,7 @@ var errWatchCancelled = errors.New("the watch was cancelled")
 
 func (s innerSink) Send(response *pb.WatchResponse, events [][]byte) error {
 	if response.Canceled {
-		s.stop()
+		s.stop(errWatchCancelled)
 		return errWatchCancelled
 	}
 	return s.SendPart(events)
@@ -71,7 +91,7 @@ func (s innerSink) SendPart(events [][]byte) error {
 	defer claim.Release()
 	var decoded pb.WatchResponse
 	if !claim.TryGrow(2*int64(watch.SizeOf(events))) || proto.Unmarshal(slices.Concat(events...), &decoded) != nil {
-		s.stop()
+		s.stop(errWatchCancelled)
 		return errWatchCancelled
 	}
 	for _, event := range decoded.Events {
@@ -86,7 +106,7 @@ func (s innerSink) SendPart(events [][]byte) error {
 
 func (s innerSink) Offer([]watch.Response) int                  { return 0 }
 func (s innerSink) Begin(*pb.WatchResponse, int) error          { return nil }
-func (s innerSink) End(error)                                   { s.stop() }
+func (s innerSink) End(reason error)                            { s.stop(reason) }
 func (s innerSink) Resumes() bool                               { return false }
 func (s innerSink) HearsRefusals() bool                         { return true }
 func (s innerSink) HearsOnlyCompaction() bool                   { return false }

@@ -33,3 +33,5 @@
 | [node-watch-silent-after-proxy-refusal](node-watch-silent-after-proxy-refusal.md) | Behind etcd's grpc-proxy, a Node client's ended watch silenced all later watches of its key | fixed |
 | [stm-fails-when-the-leader-pauses](stm-fails-when-the-leader-pauses.md) | A pause of the leader failed Go's STM | fixed |
 | [node-shut-out-by-a-pause-of-the-leader](node-shut-out-by-a-pause-of-the-leader.md) | A pause of the leader shut Node's client out for 5 s | fixed |
+| [node-repeats-a-write-behind-grpc-proxy](node-repeats-a-write-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, Node repeats a write that timed out | open |
+| [quick-rolling-restart-shuts-node-out](quick-rolling-restart-shuts-node-out.md) | A quick rolling restart shut Node's client out | open in part |

@@ -14,3 +14,4 @@
 | [archive-tests-lost-their-reach](archive-tests-lost-their-reach.md) | Two tests of the archive checked less after a fix | fixed |
 | [simulator-gives-up-a-shared-name](simulator-gives-up-a-shared-name.md) | The simulator gave up replicas by a name that two had | fixed |
 | [archive-test-outran-the-trimming](archive-test-outran-the-trimming.md) | A test of the archive outran the trimming of the logs | fixed |
+| [four-gentler-tests](four-gentler-tests.md) | Four tests checked less than they seemed to | fixed |

@@ -28,3 +28,4 @@
 | [priority-returns-the-lead-to-a-blocked-voter](priority-returns-the-lead-to-a-blocked-voter.md) | A priority returned the lead to a voter that got no large packets | fixed |
 | [drain-is-safe-though-the-others-cannot-talk](drain-is-safe-though-the-others-cannot-talk.md) | `drain` called a stop safe though the other voters could not reach each other | fixed |
 | [slow-handshakes-never-end](slow-handshakes-never-end.md) | Peers on a starved machine dialled for ever | fixed |
+| [writes-return-late-after-two-faults](writes-return-late-after-two-faults.md) | Writes return late after two faults at once | open |

@@ -20,3 +20,4 @@
 | [compaction-after-a-large-deletion](compaction-after-a-large-deletion.md) | A compaction just after a large deletion cancelled watchers of other keys | fixed |
 | [outside-watch-gets-a-compacted-previous-value](outside-watch-gets-a-compacted-previous-value.md) | A partial replica's watch gave a compacted previous value | fixed |
 | [outside-watch-is-never-balanced](outside-watch-is-never-balanced.md) | A stream that watched outside a partial replica's prefixes was never balanced | fixed |
+| [observe-skips-values-at-a-stop](observe-skips-values-at-a-stop.md) | Observe skipped values just before a clean stop | fixed |
