@@ -42,11 +42,10 @@ func TestWatchOutsideAPartialReplicasPrefixesGetsAHugeRevision(t *testing.T) {
 	for response.IsProgressNotify() {
 		response = s.nextResponse(watch)
 	}
-	fault := response.Err()
-	if fault == nil && len(response.Events) != keys {
-		t.Fatalf("the watch got %d events of %d", len(response.Events), keys)
+	s.must(response.Err())
+	if len(response.Events) != keys || len(response.Events[keys-1].PrevKv.GetValue()) != 1<<20 {
+		t.Fatalf("the watch got %d events of %d, or no previous value", len(response.Events), keys)
 	}
-	knownbug.Fails(t, fault)
 }
 
 // The job is held for as long as 20,000 puts take to arrive, at 2,000 a second.

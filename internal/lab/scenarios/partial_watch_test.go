@@ -5,7 +5,6 @@ package scenarios
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -140,7 +139,7 @@ func TestWatchesAtAPartialReplicaEndWithTheirRights(t *testing.T) {
 	}
 }
 
-func TestHugeRevisionOutsideAPartialReplicasPrefixesEndsOnlyTheStreamsThatWatchIt(t *testing.T) {
+func TestHugeRevisionOutsideAPartialReplicasPrefixesEndsNoStream(t *testing.T) {
 	s := start(t, 1)
 	voter, partial := s.Node(0), s.startPartial("in/")
 	s.fill(voter, "big/", 40, 1<<20)
@@ -155,7 +154,7 @@ func TestHugeRevisionOutsideAPartialReplicasPrefixesEndsOnlyTheStreamsThatWatchI
 	for response.IsProgressNotify() {
 		response = s.nextResponse(big)
 	}
-	if err := response.Err(); err == nil || !strings.Contains(err.Error(), "another replica") {
+	if err := response.Err(); err != nil || len(response.Events) != 40 {
 		t.Errorf("the watch got %d events, and %v", len(response.Events), err)
 	}
 }

@@ -121,6 +121,8 @@ func (d *delivery) give(f *feed, event state.Event) {
 		t = &d.tapes[2+formOf(f.group.prevKV)]
 	}
 	switch {
+	case d.lent != nil && d.lent.tail != nil:
+		f.tail, f.runs = d.lent.tail, append(f.runs, run{revision: d.revision, count: d.lent.tail.events})
 	case d.sendsInPlace(f):
 		c, encoded := d.lent.encoded(d.place, f.group.prevKV)
 		f.add(d.revision, c, encoded)

@@ -31,6 +31,7 @@ type excerpt struct {
 	crowdedOut    bool // it is large, and there is no room for streams to keep it
 
 	events []lentEvent
+	tail   *tail // if it is set, the one event only stands for it
 	// forms has the events end to end, without and with previous values. The first is made on demand.
 	forms [2]*chunk
 

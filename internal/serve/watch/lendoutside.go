@@ -30,22 +30,31 @@ type outsideWant struct {
 	Through int64
 	// The types of event that may be left out. An earlier release sends them all the same.
 	NoPut, NoDelete bool
+	// Tail, unless it is nil, asks for the measures of From as a tail. If it has those, it asks for that tail's first piece.
+	// An earlier release answers as it would without.
+	Tail []byte
 }
 
 // The fields of its protobuf message, in which each span's end follows its start. And those of the reply.
 const (
-	wantFrom, wantThrough, wantPrevKV, wantStart, wantEnd, wantNoPut, wantNoDelete = 1, 2, 3, 4, 5, 6, 7
+	wantFrom, wantThrough, wantPrevKV, wantStart, wantEnd, wantNoPut, wantNoDelete, wantTail = 1, 2, 3, 4, 5, 6, 7, 8
 
-	replyExcerpt, replyHugeAt = 1, 2
+	replyExcerpt, replyHugeAt, replyMeasures, replyNextPlace, replyPiece = 1, 2, 3, 4, 5
 )
 
-var errBadWant = errors.New("malformed request for events")
+var (
+	errBadWant = errors.New("malformed request for events")
+	errNoTail  = errors.New("the request is not for a tail, or that has no events")
+)
 
 func (w outsideWant) encode() []byte {
 	b := schema.AppendUintFields(nil, []uint64{
 		wantFrom: uint64(w.From), wantThrough: uint64(w.Through), wantPrevKV: uint64(formOf(w.PrevKV)),
 		wantNoPut: uint64(formOf(w.NoPut)), wantNoDelete: uint64(formOf(w.NoDelete)),
 	})
+	if w.Tail != nil {
+		b = schema.AppendBytesField(b, wantTail, w.Tail)
+	}
 	for _, s := range w.Within {
 		if b = schema.AppendBytesField(b, wantStart, s.From); s.To != nil {
 			b = schema.AppendBytesField(b, wantEnd, s.To)
@@ -68,6 +77,8 @@ func (w *outsideWant) decode(encoded []byte) error {
 			w.NoPut = f.Uint != 0
 		case wantNoDelete:
 			w.NoDelete = f.Uint != 0
+		case wantTail:
+			w.Tail = f.Bytes
 		case wantStart:
 			w.Within = append(w.Within, schema.Span{From: f.Bytes})
 		case wantEnd:
@@ -88,6 +99,12 @@ func parseOutside(reply []byte, want outsideWant) (x *excerpt, err error) {
 	case !f.Next():
 	case f.Number == replyHugeAt && f.Bytes != nil:
 		return nil, errHugeRevision
+	case f.Number == replyMeasures:
+		t, err := want.tailOf(f.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		return excerptOf(t), nil
 	case f.Number == replyExcerpt:
 		if x, err = parseExcerpt(f.Bytes, want.Want); err == nil {
 			x.frame().pooled = false
@@ -110,7 +127,13 @@ func (l *Lender) LendOutside(ctx context.Context, request []byte, claim *memory.
 	for asked := want.From; ; {
 		view := l.grace.pin(want.From, l.pin)
 		mark := view.Mark()
-		reply, err := want.answer(view, &l.recent, asked, hold.Err() == nil, awaitRoom)
+		reply, err := []byte(nil), errNoTail
+		if want.Tail != nil && want.From >= mark.Floor {
+			reply, err = want.answerForTail(ctx, view, awaitRoom)
+		}
+		if errors.Is(err, errNoTail) {
+			reply, err = want.answer(view, &l.recent, asked, hold.Err() == nil, awaitRoom)
+		}
 		switch view.Release(); {
 		case !l.ready(): // asked last, as reading may have found damage
 			return nil, errNotLending

@@ -158,6 +158,9 @@ func (ask AskOutside) excerpt(ctx context.Context, want outsideWant) (*excerpt, 
 	if err == nil && x.floor == 0 && x.through < x.from && want.Through != 0 {
 		return nil, errNotLending
 	}
+	if err == nil && x.tail != nil {
+		x.tail.upstream = ask
+	}
 	return x, err
 }
 

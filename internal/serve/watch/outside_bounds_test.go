@@ -128,7 +128,7 @@ func TestOutsideStreamsMoveIfTheirRequestsKeepFailing(t *testing.T) {
 	inside.expect("2 PUT in/a=x")
 }
 
-func TestHugeRevisionEndsOnlyOutsideWatchersThatAreOwedAllOfIt(t *testing.T) {
+func TestEachOutsideWatcherGetsItsPartOfAHugeRevision(t *testing.T) {
 	const values = 36
 	f := newPartialFixture(t, func() {})
 	watch := func(request *pb.WatchCreateRequest) *client {
@@ -146,9 +146,8 @@ func TestHugeRevisionEndsOnlyOutsideWatchersThatAreOwedAllOfIt(t *testing.T) {
 	keysOnly.expectDeletions(values, false)
 	some.expectDeletions(values-30, true)
 	filtered.expect(fmt.Sprintf("%d PUT out/z=x", revision+1))
-	if err := all.reasonAfterProgress(); !errors.Is(err, errHugeOutside) {
-		t.Fatal(err)
-	}
+	all.expectDeletions(values, true)
+	all.expect(fmt.Sprintf("%d PUT out/z=x", revision+1))
 }
 
 // unreadWatch returns a client whose watcher has been given a revision, or has stalled before it.

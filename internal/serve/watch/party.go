@@ -21,6 +21,8 @@ type party struct {
 	revision int64
 	// atFloor leaves out the previous values. They are compacted, but the upstream has them for a little longer.
 	atFloor bool
+	// asTail is set once it is too large though they all take the same.
+	asTail bool
 	// watchers may have some that have ended or stalled since.
 	watchers []*watcher
 }
@@ -82,6 +84,9 @@ func (p *party) want() outsideWant {
 		want.PrevKV = want.PrevKV || w.prevKV && !p.atFloor
 		want.NoPut, want.NoDelete = want.NoPut && w.noPut, want.NoDelete && w.noDelete
 	}
+	if p.asTail {
+		want.Within, want.Tail = keysOf(p.watchers), []byte{}
+	}
 	return want
 }
 
@@ -128,7 +133,8 @@ func (h *Hub) serveParty(p *party, x *excerpt) {
 	}
 }
 
-// halve follows the news that a party's revision is too large. If its watchers all take the same, their streams end.
+// halve follows the news that a party's revision is too large. If its watchers all take the same, they get it as a tail.
+// An upstream of an earlier release has none to give, and their streams end.
 func (ps *parties) halve(p *party) {
 	slices.SortFunc(p.watchers, func(a, b *watcher) int {
 		return cmp.Or(formOf(a.prevKV)-formOf(b.prevKV), formOf(a.noPut)-formOf(b.noPut), formOf(a.noDelete)-formOf(b.noDelete), a.compare(b.span))
@@ -141,7 +147,11 @@ func (ps *parties) halve(p *party) {
 	}
 	if len(cuts) > 0 {
 		cut := cuts[len(cuts)/2]
-		ps.queue = append(ps.queue, &party{p.revision, p.atFloor, p.watchers[:cut:cut]}, &party{p.revision, p.atFloor, p.watchers[cut:]})
+		ps.queue = append(ps.queue, &party{p.revision, p.atFloor, false, p.watchers[:cut:cut]}, &party{p.revision, p.atFloor, false, p.watchers[cut:]})
+		return
+	}
+	if !p.asTail {
+		p.asTail, ps.queue = true, append(ps.queue, p)
 		return
 	}
 	for _, w := range p.watchers {

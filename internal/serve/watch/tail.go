@@ -32,7 +32,10 @@ type tail struct {
 	floor       int64
 	first, last uint32 // the places of its events
 	// bytes is the size of them all, and largest that of one.
-	bytes, largest int
+	events, bytes, largest int
+	// outside is set if the upstream has the view, and upstream then leads there.
+	outside  bool
+	upstream AskOutside
 }
 
 // newTail returns an empty tail that starts at an event of the view.
@@ -45,11 +48,17 @@ func newTail(view *backend.View, of selection, event state.Event) *tail {
 }
 
 func (t *tail) add(event state.Event, bytes int) {
-	t.last, t.bytes, t.largest = event.Place, t.bytes+bytes, max(t.largest, bytes)
+	t.last, t.events, t.bytes, t.largest = event.Place, t.events+1, t.bytes+bytes, max(t.largest, bytes)
 }
 
 // pieceBytes is a power of two, with room for any event.
-func (t *tail) pieceBytes() int { return 1 << bits.Len(uint(t.largest+chunkBytes)) }
+func (t *tail) pieceBytes() int {
+	bytes := 1 << bits.Len(uint(t.largest+chunkBytes))
+	if t.outside { // each takes a round trip
+		return max(bytes, excerptBytes)
+	}
+	return bytes
+}
 
 // readPiece appends the events from a place on, which may be none, and returns where the next piece starts.
 func (t *tail) readPiece(view *backend.View, from uint32, piece []byte) (_ []byte, next uint32, err error) {
@@ -94,8 +103,9 @@ func (ts *tails) init(pin func() *backend.View, pool *memory.Pool) {
 func (ts *tails) begin(measured *tail) *tail {
 	ts.lastID++
 	t := *measured
-	t.id, t.view = ts.lastID, nil
-	ts.pins.Keep(t.id, measured.view, t.floor, 0)
+	if t.id, t.view = ts.lastID, nil; !t.outside {
+		ts.pins.Keep(t.id, measured.view, t.floor, 0)
+	}
 	return &t
 }
 
@@ -108,7 +118,7 @@ func (ts *tails) read(t *tail, closed *atomic.Bool, send func(piece []byte, more
 		if release == nil {
 			return errUnreadable
 		}
-		piece, next, err := ts.readPiece(t, from)
+		piece, next, err := ts.readPiece(t, from, closed)
 		if from, left = next, left-len(piece); err != nil || left < 0 || (left == 0) != (from > t.last) {
 			err = errUnreadable
 		} else if len(piece) > 0 {
@@ -117,7 +127,9 @@ func (ts *tails) read(t *tail, closed *atomic.Bool, send func(piece []byte, more
 		if release(); err != nil {
 			return err
 		}
-		peer.Return(piece)
+		if !t.outside {
+			peer.Return(piece)
+		}
 	}
 	return nil
 }
@@ -138,7 +150,10 @@ func (ts *tails) awaitRoom(claim *memory.Claim, bytes int, closed *atomic.Bool) 
 }
 
 // readPiece uses the newest view if the tail has lost its own.
-func (ts *tails) readPiece(t *tail, from uint32) (piece []byte, next uint32, err error) {
+func (ts *tails) readPiece(t *tail, from uint32, closed *atomic.Bool) (piece []byte, next uint32, err error) {
+	if t.outside {
+		return t.upstream.piece(*t, from, closed)
+	}
 	ts.readers <- struct{}{}
 	defer func() { <-ts.readers }()
 	if view := ts.pins.View(t.id); view != nil {
