@@ -1,14 +1,17 @@
 package api_test
 
 // These tests call every method that the server has registered, over gRPC and by its route in the gateway.
-// A new one must keep to rights, rate limits and the log of calls, or be listed here as an exception.
+// A new one must keep to rights, rate limits, the memory budget and the log of calls, or be listed here as an exception.
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"path"
 	"regexp"
 	"slices"
@@ -167,5 +170,49 @@ func TestEveryMethodAndRouteKeepsToAUsersRateLimit(t *testing.T) {
 		if refused == slices.Contains(slices.Concat(needNoLogin, haveNoRate), w.name()) {
 			t.Errorf("%v told a user who may do nothing %.200q", w, said)
 		}
+	}
+}
+
+// Promises: read-8.
+func TestEveryMethodAndRouteChargesALargeRequestToTheBudget(t *testing.T) {
+	const size = 1 << 20
+	h, ways := startWalk(t)
+	token := must(h.login("root", h.Node(0)).Authenticate(h.ctx, "root", password)).Token
+	grpcClient := &http.Transport{Protocols: new(http.Protocols)}
+	grpcClient.Protocols.SetUnencryptedHTTP2(true)
+	defer grpcClient.CloseIdleConnections()
+	for _, w := range ways {
+		ctx, cancel := context.WithCancel(h.ctx)
+		rest, _ := io.Pipe() // which never comes
+		context.AfterFunc(ctx, func() { rest.Close() })
+		client, kind, begun := grpcClient, "application/grpc", binary.BigEndian.AppendUint32([]byte{0}, size)
+		if w.route != "" {
+			client, kind, begun = new(http.Transport), "application/json", []byte(`{"key":"`)
+		}
+		body := io.MultiReader(bytes.NewReader(begun), strings.NewReader(strings.Repeat("A", size-1)), rest)
+		request := must(http.NewRequestWithContext(ctx, http.MethodPost, h.Node(0).ClientURL+cmp.Or(w.route, w.method), body))
+		request.Header = http.Header{"Content-Type": {kind}, "Authorization": {token}}
+		go func() {
+			if reply, err := client.RoundTrip(request); err == nil {
+				<-ctx.Done()
+				reply.Body.Close()
+			}
+		}()
+		h.awaitBudget(w, func(bytes float64) bool { return bytes > size/2 })
+		cancel()
+		h.awaitBudget(w, func(bytes float64) bool { return bytes < size/16 })
+	}
+}
+
+func (h harness) awaitBudget(w way, expected func(bytes float64) bool) {
+	h.t.Helper()
+	if err := cluster.Poll(h.ctx, func() error {
+		bytes, err := h.Node(0).Metric(h.ctx, "grpc_server_queued_bytes")
+		if err == nil && !expected(bytes) {
+			return fmt.Errorf("%.0f bytes are charged", bytes)
+		}
+		return err
+	}); err != nil {
+		h.t.Fatalf("%v: %v", w, err)
 	}
 }
