@@ -41,6 +41,7 @@ import (
 	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/token"
+	writepath "github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -86,7 +87,7 @@ func Serve(ctx context.Context, opts Options) error {
 	pages := s.httpHandler(opts.HTTP)
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: pages, Check: s.check, Observer: s.observer.ended, MaxRequest: s.limits.RequestBytes + messageSlack,
-		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
+		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, NotTaken: writepath.ErrGivenBack, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
 		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {

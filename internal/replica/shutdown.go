@@ -46,7 +46,9 @@ func (s *Shutdown) HandOver() {
 // Grace returns a context that ends once a stopping replica has waited that long for the calls
 // that it has taken. Writes among them may be waiting for a job, so the time counts from its end.
 func (s *Shutdown) Grace(limit time.Duration) (_ context.Context, stop func()) {
-	s.began.CompareAndSwap(nil, new(time.Now()))
+	if s.began.CompareAndSwap(nil, new(time.Now())) {
+		time.AfterFunc(giveBackTime, s.writes.GiveBack)
+	}
 	return s.writes.Grace(limit, s.began.Load().Add(jobTimeout))
 }
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -250,6 +251,9 @@ func (p *pipe) writeEnd() {
 	switch {
 	case p.partsDue > 0:
 		// Clients take a status inside a message for a broken reply. They report this as Unavailable, and may ask again.
+		p.reset(http2.ErrCodeRefusedStream)
+		return
+	case p.outcome != nil && !p.headersSent && c.phase != socketless && errors.Is(p.outcome.Err(), c.server.opts.NotTaken):
 		p.reset(http2.ErrCodeRefusedStream)
 		return
 	case p.plain != nil:

@@ -4,10 +4,14 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -59,4 +63,30 @@ func TestStoppingTheLeaderEarlyInAVeryLongJobFailsNoWrite(t *testing.T) {
 		t.Error(others)
 	}
 	knownbug.Fails(t, own)
+}
+
+func TestWritesBehindAVeryLongJobMoveFromAReplicaThatStops(t *testing.T) {
+	const count = 30
+	s := startTroubledAlone(t, cluster.Options{Size: 3})
+	s.crowdOneLease(30_000, "deletion")
+	leader, followers := s.roles()
+	client, release := s.goClient(s.Nodes()...), s.holdJobs()
+	var writes errgroup.Group
+	writes.Go(func() error { return endings["deletion"](t.Context(), followers[0]) })
+	s.awaitMetric(leader, jobRunning, 1)
+	for i := range count {
+		writes.Go(func() error {
+			_, err := client.Put(t.Context(), fmt.Sprint("waiting/", i), "")
+			return err
+		})
+		time.Sleep(20 * time.Millisecond) // so that they take all connections in turn
+	}
+	s.must(leader.Terminate(s.within(30 * time.Second)))
+	release()
+	s.must(writes.Wait())
+	written, err := client.Get(s.within(patience), "waiting/", clientv3.WithPrefix())
+	s.must(err)
+	if len(written.Kvs) != count || slices.ContainsFunc(written.Kvs, func(kv *mvccpb.KeyValue) bool { return kv.Version != 1 }) {
+		t.Errorf("%d puts left %v", count, written.Kvs)
+	}
 }

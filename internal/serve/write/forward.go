@@ -53,7 +53,8 @@ func (p Payload) AppendTo(b []byte) []byte {
 // forward passes the batch to the next hop, once. From cluster version 4, it stamps the commands that have no stamp yet.
 func (d *delivery) forward(ctx context.Context, to peer.Address) error {
 	d.part()
-	if d.dropAbandoned(); len(d.writes) == 0 {
+	d.dropAbandoned()
+	if d.giveBack(); len(d.writes) == 0 {
 		return nil
 	}
 	way, valid := d.opts.Forwarder.Routes.Get()
@@ -100,7 +101,9 @@ func (d *delivery) forwardStamped(ctx, valid context.Context, to peer.Address, s
 	for place := range d.writes {
 		d.writes[place].place = int32(place)
 	}
-	call, end := d.untilFound(ctx, valid, attempt, attempt.Decided)
+	kept, stop := d.whileKept(ctx)
+	defer stop()
+	call, end := d.untilFound(kept, valid, attempt, attempt.Decided)
 	results, err := d.call(call, to, &state.Stamp{Batch: attempt.Batch, Scope: scope})
 	switch end(); {
 	case errors.Is(err, peer.ErrNotSent), route.Refused(err):
@@ -111,6 +114,9 @@ func (d *delivery) forwardStamped(ctx, valid context.Context, to peer.Address, s
 	doubted, results := d.takeDoubted(results)
 	err = d.settle(results, &to, attempt)
 	if len(doubted) > 0 && d.decide(ctx, attempt, doubted) {
+		if d.giveBack(); len(d.writes) == 0 {
+			return nil
+		}
 		return rpctypes.ErrGRPCNotLeader
 	}
 	return err

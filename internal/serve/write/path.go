@@ -109,6 +109,11 @@ type Path struct {
 	unanswered atomic.Int64
 	// owed counts the replies that are being held or sent.
 	owed atomic.Int64
+	// keeping ends with [Path.GiveBack].
+	keeping     context.Context
+	stopKeeping context.CancelFunc
+	// lateReply is when one that had waited long was last completed or fetched.
+	lateReply atomic.Pointer[time.Time]
 }
 
 // write is one command on its way to the log.
@@ -198,6 +203,7 @@ func New(opts Options) *Path {
 	}
 	p.window.inJob, p.window.fits = p.job.running, opts.File.Fits
 	p.job.begun, p.held.byIndex = wait.NewSignal(), map[uint64]*heldReply{}
+	p.keeping, p.stopKeeping = context.WithCancel(context.Background())
 	p.batches = batch.New(opts.Spacing, p.run)
 	return p
 }

@@ -6,6 +6,7 @@ package write
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -82,14 +83,19 @@ func (d *delivery) readSmallReplies(ctx context.Context, results []state.Result)
 }
 
 // complete waits for the write's job, if it began one, and gets its reply. That is charged to the claim of ctx.
-func (p *Path) complete(ctx context.Context, o outcome) state.Result {
+func (p *Path) complete(ctx context.Context, o outcome) (result state.Result) {
 	if !o.incomplete() {
 		return o.Result
 	}
 	ctx, stop := during(ctx, p.opts.Forwarder.Life)
 	defer stop()
-	ctx, cancel := withLimit(ctx, time.Now(), p.limit(), p.lastJob)
-	defer cancel()
+	began := time.Now()
+	ctx, cancel := withLimit(ctx, began, p.limit(), p.repliesMoved)
+	defer func() {
+		if cancel(); result.Err == nil {
+			p.noteReply(began)
+		}
+	}()
 	switch {
 	case o.remote == nil:
 		return o.Finish(ctx)
@@ -98,6 +104,25 @@ func (p *Path) complete(ctx context.Context, o outcome) state.Result {
 	}
 	defer o.discard()
 	return p.recover(ctx, o.remote, o.Index)
+}
+
+// noteReply follows the completing or fetching of a reply that has waited since began.
+func (p *Path) noteReply(began time.Time) {
+	if now := time.Now(); now.Sub(began) > queuedTime {
+		p.lateReply.Store(&now)
+	}
+}
+
+// repliesMoved returns when a reply's time last began anew. Its write is applied, so it keeps its place for as long as the line moves.
+func (p *Path) repliesMoved() time.Time {
+	return slices.MaxFunc([]time.Time{p.lastJob(), p.lastLateReply()}, time.Time.Compare)
+}
+
+func (p *Path) lastLateReply() time.Time {
+	if late := p.lateReply.Load(); late != nil {
+		return *late
+	}
+	return time.Time{}
 }
 
 // recover gets a result from its holder or, if that fails, from any replica whose applier has met the write.
@@ -154,9 +179,10 @@ type heldReply struct {
 	ready   chan struct{}
 	encoded []byte // set once it is ready
 	// drop ends the work on it, and gives its memory back.
-	drop context.CancelFunc
-	// idle drops one that nobody asks for.
-	idle *time.Timer
+	drop  context.CancelFunc
+	began time.Time
+	// wanted ends the wait after which one that nobody asks for is dropped.
+	wanted func()
 }
 
 // heldReplies are those that wait to be fetched, by their entry's index.
@@ -165,19 +191,24 @@ type heldReplies struct {
 	byIndex map[uint64]*heldReply
 }
 
-func (h *heldReplies) put(index uint64, reply *heldReply, idle time.Duration) {
+func (h *heldReplies) put(index uint64, reply *heldReply, idle time.Duration, moved func() time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if earlier := h.byIndex[index]; earlier != nil {
-		earlier.idle.Stop()
+		earlier.wanted()
 		earlier.drop()
 	}
 	h.byIndex[index] = reply
-	reply.idle = time.AfterFunc(idle, func() {
+	unasked, stop := withLimit(context.Background(), time.Now(), idle, moved)
+	forget := context.AfterFunc(unasked, func() {
 		if h.take(index) != nil {
 			reply.drop()
 		}
 	})
+	reply.wanted = func() {
+		forget()
+		stop()
+	}
 }
 
 func (h *heldReplies) take(index uint64) *heldReply {
@@ -185,16 +216,20 @@ func (h *heldReplies) take(index uint64) *heldReply {
 	defer h.mu.Unlock()
 	reply := h.byIndex[index]
 	if reply != nil {
-		reply.idle.Stop()
+		reply.wanted()
 		delete(h.byIndex, index)
 	}
 	return reply
 }
 
+func (p *Path) hold(index uint64, reply *heldReply) {
+	p.held.put(index, reply, p.limit(), p.lastLateReply)
+}
+
 // prepare begins to complete an outcome for another replica.
 func (p *Path) prepare(o outcome, account *memory.Account) *heldReply {
 	ctx, drop := context.WithCancel(p.opts.Forwarder.Life)
-	reply := &heldReply{ready: make(chan struct{}), drop: drop}
+	reply := &heldReply{ready: make(chan struct{}), drop: drop, began: time.Now()}
 	p.owed.Add(1)
 	go func() {
 		defer p.owed.Add(-1)
@@ -242,7 +277,7 @@ func (p *Path) encodeOutcomes(call context.Context, commands []state.Command, ou
 			context.AfterFunc(call, reply.drop)
 		} else {
 			encoded[i] = encodeResult(state.Result{Index: outcomes[i].Index, Err: errReplyHeld})
-			p.held.put(outcomes[i].Index, reply, p.limit())
+			p.hold(outcomes[i].Index, reply)
 		}
 	}
 	return peer.AppendList(nil, encoded)
@@ -282,9 +317,10 @@ func (p *Path) ServeReply(call context.Context, body []byte) ([]byte, error) {
 	}
 	size := uint64(len(reply.encoded))
 	if size > ask.Room {
-		p.held.put(ask.Index, reply, p.limit())
+		p.hold(ask.Index, reply)
 		return binary.BigEndian.AppendUint64([]byte{0}, size), nil
 	}
+	p.noteReply(reply.began)
 	context.AfterFunc(call, reply.drop)
 	return reply.encoded, nil
 }

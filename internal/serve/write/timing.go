@@ -16,6 +16,8 @@ const (
 	jobsLimit = 10 * time.Minute
 	// replyTimeout is how long the results of a forwarded batch wait for one whose reply is being read.
 	replyTimeout = 20 * time.Millisecond
+	// A reply that has taken queuedTime has stood in a line.
+	queuedTime = time.Second
 	// readingTime is how long a batch reads small replies itself.
 	readingTime = 5 * time.Millisecond
 	// freshTime is the age up to which nobody is thought to have given up on a batch.

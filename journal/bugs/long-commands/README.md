@@ -46,3 +46,4 @@
 | [nested-transactions-cost-leases](nested-transactions-cost-leases.md) | Transactions that nested very many operations cost short leases | fixed |
 | [each-step-walks-its-whole-request](each-step-walks-its-whole-request.md) | Each step of a transaction walked the whole request | fixed |
 | [many-counts-in-a-write-lose-its-reply](many-counts-in-a-write-lose-its-reply.md) | A transaction of many puts and counts was applied, and its reply was lost | fixed |
+| [stop-leaves-writes-behind-a-job-in-doubt](stop-leaves-writes-behind-a-job-in-doubt.md) | A stop early in a very large write left the writes behind it in doubt | open in part |
