@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestManyShortLeasesOutlastAJobOnAStarvedLeader(t *testing.T) {
@@ -36,6 +38,23 @@ func TestManyShortLeasesOutlastAJobOnAStarvedLeader(t *testing.T) {
 	if lost := givenUp.Load() - before; lost > 0 {
 		t.Errorf("the client gave up %d of %d leases", lost, held-before)
 	}
+}
+
+func TestManyShortLeasesOutlastALeaderThatHardlyRuns(t *testing.T) {
+	const leases, ttl = 40_000, 3
+	s := startAlone(t, 3)
+	leader, followers := s.roles()
+	held, givenUp := s.holdManyLeases(followers[0], leases, ttl)
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && givenUp.Load() == 0; time.Sleep(time.Millisecond) {
+		leader.Pause()
+		time.Sleep(70 * time.Millisecond)
+		leader.Resume()
+	}
+	var fault error
+	if lost := givenUp.Load(); lost > 0 {
+		fault = fmt.Errorf("the client gave up %d of %d leases", lost, held)
+	}
+	knownbug.FailsAtTimes(t, fault)
 }
 
 // starve lets a node run for a twelfth of the time, in turns too short for an election. Unlike busy loops, it spares other tests.

@@ -53,3 +53,9 @@ After its deletions, at most 168 of the leases that were given up had expired wh
 
 `TestManyShortLeasesOutlastAJobOnAStarvedLeader` pauses the leader, since busy loops would starve other tests.
 A leader that ran for a sixth of the time lost nothing in one run, so it gets a twelfth.
+
+**The capacity still has an end.** With three copies of that test on four cores of a busy machine, 10 of 12 runs lost leases, and so did 1 of 3 with no deletion.
+The leader's applier got about 0.8 s in 13 s. Keep-alives took 0.6 s of that, and steps 0.2 s.
+Resting for eight times a slow round's delay, while keep-alives queue, still lost leases in 4 of 6 runs, so it was not kept.
+Left to try: Go's client asks again every 500 ms for each lease that has no answer, and the leader applies every repeat.
+`TestManyShortLeasesOutlastALeaderThatHardlyRuns` shows the limit, and is expected to fail.
