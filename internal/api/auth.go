@@ -30,7 +30,7 @@ func newAuthService(s *server) authService {
 
 func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	login := auth.Login(request)
-	reply, err := insist(ctx, s.replica.Verdict, func() (*pb.AuthenticateResponse, error) { return s.checkPassword(ctx, login) })
+	reply, err := insist(ctx, s.replica.Verdict, func() (*pb.AuthenticateResponse, error) { return s.checkCurrentPassword(ctx, login) })
 	if err == nil {
 		reply.Token, err = s.tokens.Issue(ctx, reply.Token, request.Password)
 	}

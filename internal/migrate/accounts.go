@@ -15,10 +15,12 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 var errAccountsBehind = errors.New("etcd's last change of users or roles has not been copied yet")
@@ -26,6 +28,9 @@ var errAccountsBehind = errors.New("etcd's last change of users or roles has not
 // An accountCopier copies etcd's users and roles.
 type accountCopier struct {
 	*mirror
+	askers *batch.Batcher[chan stampAnswer]
+	// awaited brings the next copy of permissions forward.
+	awaited wait.Signal
 	// seenStamp is one that etcd's users and roles have had.
 	seenStamp atomic.Uint64
 	// copiedAfter counts those of [etcd.Cluster.Doubts] that a snapshot has followed.
@@ -36,10 +41,10 @@ type accountCopier struct {
 	deleted map[string]uint64
 }
 
-func (a *accountCopier) stamp(ctx context.Context) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookLimit)
-	defer cancel()
-	return a.etcd.Stamp(ctx)
+func newAccountCopier(m *mirror) *accountCopier {
+	a := &accountCopier{mirror: m, awaited: wait.NewSignal(), deleted: map[string]uint64{}}
+	a.askers = batch.New(batch.Spacing{Prompt: stampSpacing}, a.askStamp)
+	return a
 }
 
 func (a *accountCopier) copyPermissions(ctx context.Context) error {
@@ -50,7 +55,7 @@ func (a *accountCopier) copyPermissions(ctx context.Context) error {
 	a.seenStamp.Store(stamp)
 	ctx, cancel := context.WithTimeout(ctx, permissionsLimit)
 	defer cancel()
-	theirs, err := a.etcd.Rights(ctx)
+	theirs, _, err := a.etcd.Rights(ctx)
 	if err != nil {
 		return err
 	}
@@ -64,12 +69,14 @@ func (a *accountCopier) awaitCopy(ctx context.Context, withPasswords bool) error
 	if err != nil {
 		return err
 	}
-	var copying sync.WaitGroup
-	defer copying.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	copying.Go(func() { _ = a.copyPermissions(ctx) }) // which only spares the wait for the next poll
-	if !a.awaitRecord(ctx, func(r state.Migration) bool { return r.Passwords >= stamp || r.Rights >= stamp && !withPasswords }) {
+	return a.awaitStamps(ctx, func(r state.Migration) bool { return r.Passwords >= stamp || r.Rights >= stamp && !withPasswords })
+}
+
+func (a *accountCopier) awaitStamps(ctx context.Context, suffice func(state.Migration) bool) error {
+	if suffice(a.record.Load().Migration) {
+		return nil
+	}
+	if a.awaited.Raise(); !a.awaitRecord(ctx, suffice) {
 		return errAccountsBehind
 	}
 	return nil
@@ -86,7 +93,12 @@ func (a *accountCopier) copyPasswords(ctx context.Context) error {
 
 // inDoubt reports whether etcd may have been restored, and have come to the same stamp with other users or roles.
 func (a *accountCopier) inDoubt() bool {
-	return a.copiedAfter.Load() < a.etcd.Doubts() && a.record.Load().Rights > etcd.StampOf(auth.Accounts{Revision: 1})
+	return a.copiedAfter.Load() < a.etcd.Doubts() && a.hasAccounts()
+}
+
+// hasAccounts reports whether etcd is known to have had a user or a role.
+func (a *accountCopier) hasAccounts() bool {
+	return a.record.Load().Rights > etcd.StampOf(auth.Accounts{Revision: 1})
 }
 
 // storeAccountsOf takes a snapshot that was asked for after so many doubts.

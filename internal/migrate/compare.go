@@ -107,7 +107,10 @@ func (cm *comparer) compareAccounts(ctx context.Context) (users, roles int, _ er
 			return 0, 0, errAccountsBehind
 		}
 	}
-	theirs, err := cm.etcd.Rights(ctx)
+	theirs, exact, err := cm.etcd.Rights(ctx)
+	for err == nil && !exact {
+		theirs, exact, err = cm.etcd.Rights(ctx)
+	}
 	if err != nil {
 		return 0, 0, err
 	}

@@ -50,6 +50,9 @@ func (p *proxy) Index(ctx context.Context) (uint64, error) {
 	case state.Migrated:
 		return p.mark().Index, nil
 	case state.Following, state.Cutting:
+		if err := p.accounts.awaitRights(ctx); err != nil {
+			return 0, unavailable(err)
+		}
 		mark, err := p.awaitEtcd(ctx)
 		if err != nil {
 			return 0, unavailable(err)
@@ -67,6 +70,9 @@ func unavailable(why error) error {
 // Forward has etcd carry out a client's write, or answer its question about leases. The mirror
 // decides who may do what, since etcd does not know the client's token. The result's error may be ErrOver.
 func (p *proxy) Forward(ctx context.Context, c state.Credential, request proto.Message) state.Result {
+	if login, ok := request.(*pb.InternalAuthenticateRequest); ok {
+		return p.accounts.checkLogin(ctx, login)
+	}
 	reply, err := p.send(ctx, c, request)
 	if err != nil {
 		return state.Result{Err: err}
@@ -170,6 +176,10 @@ func (p *proxy) admit(ctx context.Context, c state.Credential, request proto.Mes
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case phase != state.Following && phase != state.Cutting:
 		return cmp.Or(p.refusal(), ErrCopying)
+	}
+	switch err := p.accounts.awaitRights(ctx); {
+	case err != nil:
+		return unavailable(err)
 	case p.authorize(c, request) == nil:
 		return nil
 	case p.catchUp(ctx) != nil: // a denial is final, and a new leader may lack the login

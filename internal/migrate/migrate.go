@@ -71,7 +71,7 @@ func New(opts Options, confirm func(context.Context) error) (_ *Migration, err e
 	if m.etcd, err = etcd.Open(opts.Source, m.accept, m.vet); m.configured() {
 		m.declareMetrics()
 	}
-	leases, accounts := &leaseCopier{mirror: m}, &accountCopier{mirror: m, deleted: map[string]uint64{}}
+	leases, accounts := &leaseCopier{mirror: m}, newAccountCopier(m)
 	return &Migration{
 		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{mirror: m, accounts: accounts},
 		cutter: &cutter{mirror: m, leases: leases, comparer: &comparer{m, leases, accounts}}, confirm: confirm,
@@ -80,6 +80,7 @@ func New(opts Options, confirm func(context.Context) error) (_ *Migration, err e
 
 // Run does the leader's work whenever this replica leads, until the cut or the end of ctx.
 func (m *Migration) Run(ctx context.Context) {
+	defer m.accounts.askers.Wait()
 	defer m.etcd.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -128,11 +129,12 @@ func (m *Migration) lead(ctx context.Context) {
 	}
 	tasks.Go(func() { m.keys.follow(ctx) })
 	tasks.Go(func() { m.comparer.tendDoubts(ctx) })
+	tasks.Go(func() { m.poll(ctx, "copying users and roles", m.accounts.copyPermissions, m.accounts.awaited) })
 	for name, look := range map[string]func(context.Context) error{
-		"copying leases": m.leases.tendLeases, "copying users and roles": m.accounts.copyPermissions, "copying passwords": m.accounts.copyPasswords,
+		"copying leases": m.leases.tendLeases, "copying passwords": m.accounts.copyPasswords,
 		"copying compactions": m.copyFloor, "lifting the fence of a failed cut": m.tendFences,
 	} {
-		tasks.Go(func() { m.poll(ctx, name, look) })
+		tasks.Go(func() { m.poll(ctx, name, look, nil) })
 	}
 }
 
@@ -147,12 +149,16 @@ func (m *Migration) begin(ctx context.Context) error {
 	return m.opts.Propose(ctx, state.Migrate(state.Migration{}, state.Migration{Phase: state.Copying, Source: source}))
 }
 
-// poll repeats a look at etcd, from the end of the first copy on.
-func (m *Migration) poll(ctx context.Context, task string, look func(context.Context) error) {
+// poll repeats a look at etcd, from the end of the first copy on. A signal cuts its rest short.
+func (m *Migration) poll(ctx context.Context, task string, look func(context.Context) error, sooner wait.Signal) {
 	m.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase >= state.Following })
-	for rest := time.Duration(0); wait.Sleep(ctx, rest) && ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		began := time.Now()
 		_ = m.progress.note(ctx, task, look(ctx))
-		rest = min(max(pollPause, restFactor*time.Since(began)), longestRest)
+		select {
+		case <-time.After(min(max(pollPause, restFactor*time.Since(began)), longestRest)):
+		case <-sooner:
+		case <-ctx.Done():
+		}
 	}
 }

@@ -84,6 +84,16 @@ func (r *Router) Forward(ctx context.Context, c state.Credential, req proto.Mess
 	return result.Reply, !errors.Is(result.Err, ErrOver), result.Err
 }
 
+// CheckLogin returns why etcd refuses a password, and whether it was asked. It is not if the mirror has all of its passwords.
+// Only leaders of cluster version 5 know the question.
+func (r *Router) CheckLogin(ctx context.Context, login *pb.InternalAuthenticateRequest) (accepted bool, _ error) {
+	result := r.forward(ctx, state.Credential{}, login)
+	if errors.Is(result.Err, ErrOver) {
+		return false, nil
+	}
+	return result.Reply != nil, result.Err
+}
+
 func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Message) (result state.Result) {
 	ctx, cancel := context.WithTimeout(ctx, r.opts.Timeout)
 	defer cancel()

@@ -67,3 +67,10 @@ const (
 	// longestReachPause is the most time between two probes by a voter that has waived its priority.
 	longestReachPause = time.Minute
 )
+
+// For rights.go.
+const (
+	// stampSpacing lies between two questions for etcd's stamp that are under way together. One is repeated after firstStampLimit.
+	stampSpacing    = 2 * time.Millisecond
+	firstStampLimit = 1500 * time.Millisecond
+)

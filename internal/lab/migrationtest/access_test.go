@@ -21,10 +21,12 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-func (m *move) followAsRoot(flags ...string) {
+func (m *move) followAsRoot(flags ...string) { m.follow(1, append(flags, m.asRoot()...)...) }
+
+func (m *move) asRoot() []string {
 	password := filepath.Join(m.t.TempDir(), "password")
 	m.check(os.WriteFile(password, []byte("r"), 0o600))
-	m.follow(1, append(flags, "--migrate-user=root", "--migrate-password-file="+password)...)
+	return []string{"--migrate-user=root", "--migrate-password-file=" + password}
 }
 
 func TestWhatCannotWorkBeforeTheCutIsRefused(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -56,14 +57,14 @@ func newInterceptedMove(t *testing.T, size int) (*move, *interceptor) {
 }
 
 // intercept starts the new cluster, with an interceptor on its way to etcd.
-func (m *move) intercept(size int) *interceptor {
+func (m *move) intercept(size int, flags ...string) *interceptor {
 	between := &interceptor{etcd: m.etcd.Node(0).Conn(), life: m.ctx}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	m.check(err)
 	server := grpc.NewServer(grpc.UnknownServiceHandler(between.pass))
 	go func() { _ = server.Serve(listener) }()
 	m.t.Cleanup(server.Stop)
-	m.ours = clustertest.Start(m.t, cluster.Options{Size: size, Flags: []string{from("http://" + listener.Addr().String())}})
+	m.ours = clustertest.Start(m.t, cluster.Options{Size: size, Flags: append(flags, from("http://"+listener.Addr().String()))})
 	return between
 }
 
@@ -104,6 +105,9 @@ func (i *interceptor) pass(_ any, caller grpc.ServerStream) error {
 			return caller.SendMsg(t.reply)
 		}
 		ctx = i.life
+	}
+	for _, token := range metadata.ValueFromIncomingContext(caller.Context(), rpctypes.TokenFieldNameGRPC) {
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
 	}
 	etcd, err := i.etcd.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, method)
 	if err != nil {

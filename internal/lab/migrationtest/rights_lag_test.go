@@ -5,10 +5,18 @@ package migrationtest
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
@@ -19,17 +27,105 @@ func TestARightThatIsRevokedOnEtcdEndsAtOnceBeforeTheCut(t *testing.T) {
 	m.addUsers(m.client(m.etcd))
 	m.followAsRoot()
 	root, app := m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
-	m.soon(func(ctx context.Context) error {
-		_, err := app.Get(ctx, "k")
-		return err
-	})
-	m.ok(root.RoleRevokePermission(m.ctx, "keys", "k", "l"))
-	m.ok(root.Put(m.ctx, "k", "secret"))
-	var fault error
-	if reply, err := app.Get(m.ctx, "k"); err == nil && reply.Count == 1 {
-		fault = errors.New("the user read a value that was written after the revocation")
-	} else if !errors.Is(err, rpctypes.ErrPermissionDenied) {
-		t.Fatalf("the read gave %v and %v", reply, err)
+	revoke := func() {
+		m.ok(root.RoleRevokePermission(m.ctx, "keys", "k", "l"))
+		m.ok(root.Put(m.ctx, "k", "secret"))
 	}
-	knownbug.FailsAtTimes(t, fault)
+	for name, use := range map[string]func() error{
+		"read":  func() error { revoke(); _, err := app.Get(m.ctx, "k"); return err },
+		"write": func() error { revoke(); _, err := app.Put(m.ctx, "k", ""); return err },
+		"watch": func() error {
+			watch, err := pb.NewWatchClient(app.ActiveConnection()).Watch(m.ctx)
+			m.check(err)
+			m.check(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}}))
+			m.ok(watch.Recv())
+			revoke()
+			for {
+				if next, err := watch.Recv(); len(next.GetEvents()) > 0 {
+					return nil
+				} else if err != nil { // which tells Go's client to log in again, and not why
+					return rpctypes.ErrPermissionDenied
+				}
+			}
+		},
+	} {
+		m.ok(root.RoleGrantPermission(m.ctx, "keys", "k", "l", clientv3.PermissionType(clientv3.PermReadWrite)))
+		m.soon(func(ctx context.Context) error { _, err := app.Get(ctx, "k"); return err })
+		if err := use(); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("after the revocation, a %s gave %v", name, err)
+		}
+	}
+}
+
+// newMoveWithoutSnapshots follows an etcd that has users, and holds its later snapshots back until release is called.
+func newMoveWithoutSnapshots(t *testing.T, size int) (_ *move, release func()) {
+	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m.addUsers(m.client(m.etcd))
+	held, release := context.WithCancel(m.ctx)
+	m.intercept(size, m.asRoot()...).afterSnapshot.Store(new(func() { <-held.Done() }))
+	for _, n := range m.ours.Nodes() {
+		m.eventually(func() error {
+			if version, err := n.Metric(m.ctx, "swapline_cluster_version"); version < float64(compat.Fifth) {
+				return errors.Join(errors.New("the version has yet to rise"), err)
+			}
+			return nil
+		})
+	}
+	return m, release
+}
+
+// Promises: move-2.
+func TestAPasswordThatIsChangedOnEtcdEndsAtOnceBeforeTheCut(t *testing.T) {
+	m, release := newMoveWithoutSnapshots(t, 3)
+	m.ok(m.client(m.etcd, "root", "r").UserChangePassword(m.ctx, "app", "new"))
+	logIn := func(n *cluster.Node, name, password string) error {
+		_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: name, Password: password})
+		return err
+	}
+	for _, n := range m.ours.Nodes() {
+		for password, want := range map[string]string{"a": "authentication failed", "new": "yet to be copied"} {
+			m.soon(func(context.Context) error {
+				err := logIn(n, "app", password)
+				if strings.Contains(fmt.Sprint(err), want) {
+					return nil
+				} else if status.Code(err) != codes.Unavailable {
+					t.Fatalf("the password %q gave %v", password, err)
+				}
+				return err
+			})
+		}
+		m.soon(func(context.Context) error { return logIn(n, "leaver", "l") })
+	}
+	release()
+	m.soon(func(context.Context) error { return logIn(m.ours.Node(0), "app", "new") })
+}
+
+// Promises: move-2.
+func TestWritesNeedNoSnapshotWhileRolesKeepChanging(t *testing.T) {
+	m, _ := newMoveWithoutSnapshots(t, 1)
+	root, app := m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
+	var changer sync.WaitGroup
+	defer changer.Wait()
+	changing, stop := context.WithCancel(m.ctx)
+	defer stop()
+	changer.Go(func() {
+		for changing.Err() == nil {
+			_, _ = root.RoleAdd(changing, "brief")
+			_, _ = root.RoleDelete(changing, "brief")
+		}
+	})
+	for range 10 {
+		m.soon(func(ctx context.Context) error { _, err := app.Put(ctx, "k", ""); return err })
+	}
+}
+
+func TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd(t *testing.T) {
+	m, _ := newMoveWithoutSnapshots(t, 1)
+	app := m.client(m.ours, "app", "a")
+	m.ok(m.client(m.etcd, "root", "r").UserChangePassword(m.ctx, "app", "new"))
+	var fault error
+	if _, err := app.Get(m.ctx, "k"); err == nil {
+		fault = errors.New("a token of the old password still works")
+	}
+	knownbug.Fails(t, fault)
 }
