@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -91,6 +92,10 @@ func Open(settings Settings, accept func(cluster uint64) error, vet Vet) (*Clust
 			security = credentials.NewTLS(settings.TLS)
 		}
 		m := &member{place: int32(i), url: url}
+		m.metrics = &http.Transport{
+			DialContext: m.dialMetrics, MaxConnsPerHost: 1, DisableCompression: true,
+			TLSClientConfig: settings.TLS.Clone(), TLSHandshakeTimeout: greetingLimit,
+		}
 		conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security), grpc.WithContextDialer(m.dial),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: pace, MinConnectTimeout: greetingLimit}),
 			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(4*window),
@@ -109,6 +114,7 @@ func Open(settings Settings, accept func(cluster uint64) error, vet Vet) (*Clust
 func (c *Cluster) Close() {
 	for _, m := range c.members {
 		_ = m.Close() // fails only the second time
+		m.metrics.CloseIdleConnections()
 	}
 }
 

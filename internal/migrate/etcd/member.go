@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"net"
+	"net/http"
 	"sync/atomic"
 
 	"github.com/coreos/go-semver/semver"
@@ -25,6 +26,9 @@ type member struct {
 	// connections counts those made. examined is the one on which the member was found fit for use, or 0.
 	connections, examined atomic.Int64
 	examinations          singleflight.Group
+	// metrics keeps one connection open, and metricsConnections counts those that it has made.
+	metrics            *http.Transport
+	metricsConnections atomic.Int64
 	// trusted is the last of its processes that was known to have the mirror's history.
 	trusted atomic.Pointer[process]
 	// received counts the bytes of all its connections.
@@ -48,6 +52,11 @@ func (m *member) dial(ctx context.Context, address string) (net.Conn, error) {
 	}
 	m.connections.Add(1)
 	return countingConn{conn, &m.received}, nil
+}
+
+func (m *member) dialMetrics(ctx context.Context, network, address string) (net.Conn, error) {
+	m.metricsConnections.Add(1)
+	return (&net.Dialer{Timeout: greetingLimit}).DialContext(ctx, network, address)
 }
 
 type countingConn struct {

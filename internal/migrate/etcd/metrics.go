@@ -19,7 +19,7 @@ func (c *Cluster) metricsOf(ctx context.Context, m *member) (metrics, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := (&http.Transport{TLSClientConfig: c.settings.TLS.Clone(), DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
+	response, err := m.metrics.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", url, err)
 	}

@@ -1,11 +1,15 @@
 package etcd
 
 // No process of etcd outlives a restore. So one that has had the mirror's history still has it.
+// A machine that is reverted with its memory keeps its processes, but not the connections that have been used since.
 
 import "context"
 
-// A process is one run of a member, known by the time of its start. Zero is unknown.
-type process float64
+// A process is one run of a member, known by the time of its start and the connection on which it has told that. Zero is unknown.
+type process struct {
+	started    float64
+	connection int64
+}
 
 // processOf knows only a member that has a leader. One without may be the first of a restored cluster, beside the rest of the old.
 func (c *Cluster) processOf(ctx context.Context, m *member) process {
@@ -13,9 +17,9 @@ func (c *Cluster) processOf(ctx context.Context, m *member) process {
 	defer cancel()
 	its, err := c.metricsOf(ctx, m)
 	if err != nil || its.gauge("etcd_server_has_leader") == 0 {
-		return 0
+		return process{}
 	}
-	return process(its.gauge("process_start_time_seconds"))
+	return process{its.gauge("process_start_time_seconds"), m.metricsConnections.Load()}
 }
 
 // Trust notes the members' processes, if confirm then finds that etcd has the mirror's history.
@@ -29,7 +33,7 @@ func (c *Cluster) Trust(ctx context.Context, confirm func(context.Context) error
 		return
 	}
 	for i, m := range c.members {
-		if running[i] != 0 {
+		if running[i].started != 0 {
 			m.trusted.Store(&running[i])
 		}
 	}

@@ -16,7 +16,7 @@ If etcd has compacted that revision, a new snapshot is compared in full. Users a
 etcd's hash holds up its writes, and differs with compaction. A mark kept in etcd would show to its clients.
 
 **Cost.** That wait, which was 2.4 s for 500,000 small keys in one run on four cores, and a snapshot if etcd has users: after a restart of all voters, on first use of a member that has just restarted, and after any election if etcd serves no metrics.
-A machine that is reverted with its memory keeps its start time, and gets only the check of 32 revisions.
+Start times alone missed [a machine that is reverted with its memory](etcd-reverted-with-its-memory.md).
 
 **Tests.** `TestAMirrorNoticesARestoredEtcdWhoseLastChangesAreTheSame`, `TestThePasswordsOfARestoredEtcdAreCopiedThoughItCountsAsManyChanges` and `TestANewLeaderComparesNoKeysWithAnEtcdThatHasNotRestarted` (lab/migrationtest).
 `TestACutIsRefusedIfTheStoresDiffer` relied on this bug for its difference, and now has a proxy alter etcd's replies.
