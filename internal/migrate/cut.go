@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,13 @@ type cutter struct {
 	mu sync.Mutex
 }
 
-func (c *cutter) fenceID(cut uint32) uint64 {
-	return c.opts.Store.Identity().Cluster<<cutBits | uint64(cut)
+func (m *mirror) fenceID(cut uint32) uint64 {
+	return m.opts.Store.Identity().Cluster<<cutBits | uint64(cut)
+}
+
+// isFence reports whether an alarm is of one of this cluster's first cuts.
+func (m *mirror) isFence(a *pb.AlarmMember, cuts uint32) bool {
+	return a.MemberID > m.fenceID(0) && a.MemberID <= m.fenceID(cuts)
 }
 
 // prepare makes every check that needs no fence.
@@ -82,7 +88,7 @@ func (c *cutter) cut(ctx context.Context, order Order) (pause time.Duration, _ e
 	fence := c.etcd.Fence(ctx)
 	if len(fence) > 1 && c.opts.Store.Version() < compat.Fifth {
 		return 0, errors.New("this etcd 3.5 may be near its quota, and so needs a fence that earlier releases of Swapline cannot lift: " +
-			"finish the upgrade to cluster version 5, or have every member of etcd up, serving /metrics, and with a higher --quota-backend-bytes")
+			"finish the upgrade to cluster version 5, or have every member of etcd up, in --migrate-from, serving /metrics, and with a higher --quota-backend-bytes")
 	}
 	c.leases.mu.Lock()
 	defer c.leases.mu.Unlock()
@@ -201,26 +207,30 @@ func (c *cutter) undoCut(ctx context.Context) error {
 func (c *cutter) liftFences(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
-	r := c.record.Load()
+	lifted, r := c.lifted.Load(), c.record.Load()
 	failed := r.Cuts
 	if r.Phase == state.Cutting || r.Phase == state.Migrated {
 		failed--
 	}
 	for {
-		alarms, err := c.etcd.Alarms(ctx) // anew after each, since the rest of a fence may come late
+		alarms, err := c.etcd.Alarms(ctx) // anew, since the rest of a fence may come late
 		if err != nil {
 			return err
 		}
-		alarms = slices.DeleteFunc(alarms, func(a *pb.AlarmMember) bool { return a.MemberID <= c.fenceID(0) || a.MemberID > c.fenceID(failed) })
+		alarms = slices.DeleteFunc(alarms, func(a *pb.AlarmMember) bool { return !c.isFence(a, failed) })
 		if len(alarms) == 0 {
-			c.lifted.Store(failed)
+			for lifted < failed && !c.lifted.CompareAndSwap(lifted, failed) { // a look from before the cut failed may end last
+				lifted = c.lifted.Load()
+			}
 			return nil
 		}
 		// CORRUPT goes first. Under the other alone, every member obeys the revocations that etcd makes by itself.
-		first := max(slices.IndexFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_CORRUPT }), 0)
+		slices.SortFunc(alarms, func(a, b *pb.AlarmMember) int { return cmp.Compare(b.Alarm, a.Alarm) })
 		c.opts.Logger.Warn("lifting etcd's fence, since its cut has failed")
-		if err := c.etcd.Disarm(ctx, alarms[first]); err != nil {
-			return err
+		for _, alarm := range alarms {
+			if err := c.etcd.Disarm(ctx, alarm); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -99,12 +99,27 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 		}
 		reply, err := p.call(ctx, request)
 		switch {
+		case errors.Is(err, rpctypes.ErrGRPCNoSpace) && !p.isFull(ctx):
+			return nil, route.ErrUnknown // and not a refusal, since an etcd that was full a moment ago may have made the write
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
 			return reply, outcome(err)
 		case p.record.Load().Phase == state.Following && !wait.Sleep(ctx, retryPause): // a failed cut's fence is about to be lifted
+			if p.lifted.Load() < p.record.Load().Cuts {
+				return nil, unavailable(errors.New("the fence of a failed cut has yet to be lifted"))
+			}
 			return nil, err
 		}
 	}
+}
+
+// isFull reports whether etcd's lack of space is its own. The first alarm of a failed cut can arrive late, and gives the same error.
+func (p *proxy) isFull(ctx context.Context) bool {
+	cuts := p.record.Load().Cuts
+	if cuts == 0 {
+		return true
+	}
+	alarms, _ := p.etcd.Alarms(ctx)
+	return slices.ContainsFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE && !p.isFence(a, cuts) })
 }
 
 // call answers for the fence once a cut has begun, which can thus wait for the calls under way, and until all of the fence is lifted.

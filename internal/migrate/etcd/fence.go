@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,20 +26,29 @@ func (c *Cluster) Fence(ctx context.Context) []pb.AlarmType {
 	var early, short atomic.Bool
 	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
 		m := c.members[i]
-		switch _ = c.greet(ctx, m); {
-		case m.status.Load() == nil: // never heard, so it is taken to run what the others do
-			short.Store(true)
-		case m.before(stacksAlarms): // one that is down counts as it last was
+		if _ = c.greet(ctx, m); m.status.Load() != nil && m.before(stacksAlarms) { // one that is down counts as it last was
 			if early.Store(true); !c.hasAmpleRoom(ctx, m) {
 				short.Store(true)
 			}
 		}
 		return nil
 	})
-	if early.Load() && short.Load() {
+	if early.Load() && (short.Load() || !c.hasHeardAll(ctx)) {
 		return []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT}
 	}
 	return []pb.AlarmType{pb.AlarmType_CORRUPT}
+}
+
+// hasHeardAll is false if a member of etcd has never answered, or is missing from the settings.
+func (c *Cluster) hasHeardAll(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+	defer cancel()
+	list, err := Call[*pb.MemberListResponse](ctx, c, &pb.MemberListRequest{Linearizable: true})
+	heard := map[uint64]bool{}
+	for _, m := range c.members {
+		heard[m.status.Load().GetHeader().GetMemberId()] = true
+	}
+	return err == nil && !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return !heard[m.ID] })
 }
 
 func (c *Cluster) hasAmpleRoom(ctx context.Context, m *member) bool {

@@ -12,7 +12,12 @@ In a mixed cluster, a leader of the fourth release cleared only `CORRUPT`, and e
 **Fix.** The fence is one alarm again if every member's metrics show 64 MiB of room. Otherwise the cut needs cluster version 5, and no leader passes a write on until it has seen that no alarm of a failed cut is left.
 `CORRUPT` is cleared first, since deletions and revocations apply alike under the other.
 
-**What is left.** With two alarms, a put that another client sends to etcd between the clearings can still be lost so. No order of the calls avoids that state, and etcd has no call that clears both.
+**What is left.** With two alarms, a put that another client sends to etcd between the clearings can still be lost so. No order of the calls avoids that state, by the source of 3.5.37:
+
+- Only a stored `NOSPACE` keeps etcd's own from ending the fence. Raised after `CORRUPT`, it ends the fence itself, so it cannot wait until the cut is certain.
+- An entry clears one alarm, and clearing the last of either kind ends all refusals. So every way back has a state in which etcd takes puts and has an alarm stored. `etcdctl alarm disarm` passes it too.
+
+The two clearings now follow each other directly, where a listing of the alarms lay between them.
 Refusing all such cuts would leave no way from an etcd 3.5 whose metrics cannot be read.
 
 **Cost.** After a failed cut, writes wait for two or three more calls to etcd.

@@ -10,6 +10,6 @@
 
 **Fix.** The fence of 3.5 is `NOSPACE` and then `CORRUPT`, so etcd's own alarm is never the first. Refusing to cut near the quota was not needed.
 
-**Cost.** The pause has one more commit of etcd's, and waits for the writes under way. If a cut fails between the two alarms, writes can be refused for space until the first is lifted. The pair brought [two new bugs](half-a-fence.md), and is now used only if etcd may be near its quota.
+**Cost.** The pause has one more commit of etcd's, and waits for the writes under way. A first alarm that came late [gave errors of space](late-alarm-gives-errors-of-space.md). The pair brought [two new bugs](half-a-fence.md), and is now used only if etcd may be near its quota.
 
 **Tests.** `TestTheFenceOfEtcd35OutlastsItsSpaceAlarm` (lab/migrationtest).

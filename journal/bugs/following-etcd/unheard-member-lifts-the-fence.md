@@ -1,6 +1,6 @@
 # A member of etcd 3.5 that was down for the cut lifted the fence
 
-**Status:** fixed, for the members in `--migrate-from`.
+**Status:** fixed.
 
 **Found by** a model-run test of the fix that raises two alarms only near the quota.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A member that the leader had never heard counted as having ample room.
 
-**Fix.** Beside any member of 3.5, it counts as short of room.
+**Fix.** Beside any member of 3.5, it counts as short of room. The first fix looked only at `--migrate-from`, and a member that was left out of it still lifted the fence. The leader now goes by etcd's own list of members.
 
-**Test.** `TestAMemberOfEtcd35ThatWasNeverHeardCountsAsShortOfRoom`.
+**Cost.** Such a cut needs two alarms, and so cluster version 5.
 
-**What is left.** By reading, a member that `--migrate-from` leaves out is not asked at all.
+**Tests.** `TestAMemberOfEtcd35ThatWasNeverHeardCountsAsShortOfRoom` and `TestAMemberOfEtcd35ThatTheSettingsLeaveOutCannotLiftTheFence`.
