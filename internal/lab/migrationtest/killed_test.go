@@ -3,6 +3,8 @@
 package migrationtest
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Promises: move-1.
@@ -60,20 +63,47 @@ func TestTheFileOfAKilledEtcdIsNotConfirmedAsItsLastState(t *testing.T) {
 	}
 }
 
-func TestAnEtcd35ThatWasFrozenAgainInVainIsNotConfirmed(t *testing.T) {
+// confirmsThawedEtcd35 has a cleared space alarm thaw etcd, so that a second freeze does nothing. So many of those four changes leave etcd's log.
+func confirmsThawedEtcd35(t *testing.T, purged int) error {
 	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--backend-batch-interval=1h"}})
 	n, freeze := m.etcd.Node(0), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}
-	for _, change := range []*pb.AlarmRequest{
+	logs := func() []string {
+		files, err := filepath.Glob(filepath.Join(n.DataDir, "member/wal/*.wal"))
+		m.check(err)
+		return files
+	}
+	for i, change := range []*pb.AlarmRequest{
 		{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE}, freeze, {Action: pb.AlarmRequest_DEACTIVATE, Alarm: pb.AlarmType_NOSPACE}, freeze,
 	} {
 		m.ok(pb.NewMaintenanceClient(n.Conn()).Alarm(m.ctx, change))
+		for i+1 == purged && len(logs()) == 1 {
+			_, _ = pb.NewKVClient(n.Conn()).DeleteRange(m.ctx, &pb.DeleteRangeRequest{Key: bytes.Repeat([]byte("k"), 1<<20)}) // it is logged, even if refused
+			m.check(m.ctx.Err())
+		}
 	}
 	saved := filepath.Join(t.TempDir(), "etcd.db")
 	m.check(n.SaveBackup(m.ctx, saved))
 	m.ok(m.client(m.etcd).Put(m.ctx, "only in the log", ""))
-	n.Kill()
-	output, _ := exec.CommandContext(m.ctx, clustertest.Binary(t), "snapshot", "status", saved, "--last-state-of="+n.DataDir).CombinedOutput()
-	if !strings.Contains(string(output), "only in its log") {
-		t.Errorf("got %s", output)
+	if n.Kill(); purged > 0 {
+		m.check(os.Remove(logs()[0]))
 	}
+	output, err := exec.CommandContext(m.ctx, clustertest.Binary(t), "snapshot", "status", saved, "--last-state-of="+n.DataDir).CombinedOutput()
+	if err == nil {
+		return errors.New("a file that lacks an acknowledged put was confirmed")
+	} else if !strings.Contains(string(output), "only in its log") {
+		t.Fatalf("got %s", output)
+	}
+	return nil
+}
+
+func TestAnEtcd35ThatWasFrozenAgainInVainIsNotConfirmed(t *testing.T) {
+	for _, purged := range []int{0, 2} {
+		if err := confirmsThawedEtcd35(t, purged); err != nil {
+			t.Errorf("with %d changes purged, %v", purged, err)
+		}
+	}
+}
+
+func TestAnEtcd35WhoseThawHasLeftItsLogIsNotConfirmed(t *testing.T) {
+	knownbug.Fails(t, confirmsThawedEtcd35(t, 3))
 }

@@ -25,7 +25,8 @@ type etcdLog struct {
 	applied uint64
 	alarmed bool
 	// thawed is set from any other change of alarms, which can end its effect in etcd 3.5, until one is raised where none stood.
-	thawed   bool
+	thawed bool
+	// raisedBy has the IDs of those that may stand. Any in the file of an etcd 3.5 may be older than what is left of its log.
 	raisedBy map[uint64]bool
 	checksum uint32
 	// unwritten has the indexes past applied that may change keys, leases, users or roles.
@@ -36,7 +37,12 @@ func (f etcdFile) log() (*etcdLog, error) {
 	l := &etcdLog{applied: f.number("meta", "consistent_index"), raisedBy: map[uint64]bool{}}
 	return l, each(f, "alarm", func(key []byte, alarm *pb.AlarmMember) error {
 		err := proto.Unmarshal(key, alarm)
-		l.alarmed = l.alarmed || alarm.Alarm == pb.AlarmType_CORRUPT
+		if alarm.Alarm != pb.AlarmType_CORRUPT {
+			return err
+		}
+		if l.alarmed = true; f.version() == "" {
+			l.raisedBy[alarm.MemberID] = true
+		}
 		return err
 	})
 }
@@ -123,6 +129,9 @@ func etcdFields(rest []byte) (first, second uint64, third []byte, ok bool) {
 func (l *etcdLog) noteEntry(e *raftpb.Entry) {
 	replaced, _ := slices.BinarySearch(l.unwritten, e.GetIndex()) // by a later leader
 	l.unwritten = l.unwritten[:replaced]
+	if e.GetIndex() == 1 {
+		clear(l.raisedBy)
+	}
 	var request pb.InternalRaftRequest
 	if e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.GetData(), &request) != nil { // or it is of etcd's v2 store
 		return
