@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/api"
@@ -109,20 +110,27 @@ func (c migrateChecks) carryOut(ctx context.Context, order migrate.Order) error 
 func (c migrateTarget) order(ctx context.Context, login rootLogin, order migrate.Order, limit time.Duration) (report migrate.Report, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	encoded, err := json.Marshal(order)
-	if err != nil {
-		return report, err
+	client, err := login.connect(ctx, c.Endpoints)
+	if err == nil {
+		defer client.Close()
+		report, err = sendOrder(ctx, client.ActiveConnection(), order)
 	}
-	var reply wrapperspb.BytesValue
-	switch err := login.invoke(ctx, c.Endpoints, api.OrderMigration, wrapperspb.Bytes(encoded), &reply); {
+	switch err = forOperator(err); {
 	case errors.Is(err, errEarlierRelease):
 		return report, errors.New("etcd or an earlier release answered: give the new cluster's client URLs in --endpoints")
 	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		return report, fmt.Errorf("no answer came from --endpoints within %v", limit)
-	case err != nil:
-		return report, err
 	}
-	err = json.Unmarshal(reply.Value, &report)
+	return report, err
+}
+
+func sendOrder(ctx context.Context, conn grpc.ClientConnInterface, order migrate.Order) (report migrate.Report, _ error) {
+	encoded, _ := json.Marshal(order) // it always encodes
+	var reply wrapperspb.BytesValue
+	err := conn.Invoke(ctx, api.OrderMigration, wrapperspb.Bytes(encoded), &reply)
+	if err == nil {
+		err = json.Unmarshal(reply.Value, &report)
+	}
 	return report, err
 }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
@@ -13,10 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/admin"
-	"github.com/swapline/swapline/internal/api"
 	"github.com/swapline/swapline/internal/migrate"
 	"github.com/swapline/swapline/internal/revert"
 )
@@ -108,17 +105,13 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 func mayBeBeforeCut(ctx context.Context, conn grpc.ClientConnInterface) bool {
 	ctx, cancel := context.WithTimeout(ctx, migrateStatusLimit)
 	defer cancel()
-	order, _ := json.Marshal(migrate.Order{Verb: migrate.Status}) // it always encodes
-	var reply wrapperspb.BytesValue
-	switch err := conn.Invoke(ctx, api.OrderMigration, wrapperspb.Bytes(order), &reply); status.Code(err) {
+	switch report, err := sendOrder(ctx, conn, migrate.Order{Verb: migrate.Status}); status.Code(err) {
 	case codes.OK:
+		return report.Serves() && !report.Done()
 	case codes.FailedPrecondition, codes.Unimplemented:
 		return false
-	default:
-		return true
 	}
-	var report migrate.Report
-	return json.Unmarshal(reply.Value, &report) != nil || report.Serves() && !report.Done()
+	return true
 }
 
 // runRevert prints a line for each key, and then what to do next.

@@ -52,11 +52,11 @@ func (w *writer) settle(ctx context.Context, changes []Change) error {
 			due = append(due, c)
 		}
 	}
-	due, err := w.untouched(ctx, due, w.plan.Present)
-	if err != nil || !w.plan.Write {
-		return err
+	if w.plan.Write && len(due) > 0 {
+		return w.undo(ctx, due)
 	}
-	return w.undo(ctx, due)
+	_, err := w.untouched(ctx, due, w.plan.Present)
+	return err
 }
 
 // untouched returns the changes whose keys are still as they were at Plan.Seen, at a revision or later. It settles the others.
