@@ -23,16 +23,36 @@ import (
 )
 
 // Promises: move-1.
-func TestEverythingMovesFromEtcd35AndBack(t *testing.T) { testEverythingMoves(t, "-3.5") }
+func TestEverythingMovesFromEtcd35AndBack(t *testing.T) { testEverythingMoves(t, "etcd-3.5", "-3.5") }
 
 // Promises: move-1.
-func TestEverythingMovesFromEtcd36AndBack(t *testing.T) { testEverythingMoves(t, "-3.6") }
+func TestEverythingMovesFromEtcd36AndBack(t *testing.T) { testEverythingMoves(t, "etcd-3.6", "-3.6") }
 
 // Promises: move-1.
-func TestEverythingMovesFromEtcd37AndBack(t *testing.T) { testEverythingMoves(t, "") }
+func TestEverythingMovesFromEtcd37AndBack(t *testing.T) { testEverythingMoves(t, "etcd", "") }
 
-func testEverythingMoves(t *testing.T, version string) {
-	m := newMove(t, cluster.Options{Size: 3, Command: []string{"etcd" + version}, TLS: true})
+// Promises: move-1.
+func TestEverythingMovesFromTheFirstEtcd35AndBack(t *testing.T) {
+	testEverythingMoves(t, "etcd-3.5.0", "-3.5")
+}
+
+// Promises: move-1.
+func TestEverythingMovesFromTheFirstEtcd36AndBack(t *testing.T) {
+	testEverythingMoves(t, "etcd-3.6.0", "-3.6")
+}
+
+// Promises: move-1.
+func TestEverythingMovesFromTheFirstEtcd37AndBack(t *testing.T) {
+	testEverythingMoves(t, "etcd-3.7.0", "")
+}
+
+// Promises: move-1.
+func TestEverythingMovesFromTheNewestEtcd37AndBack(t *testing.T) {
+	testEverythingMoves(t, "etcd-3.7.5", "")
+}
+
+func testEverythingMoves(t *testing.T, etcd, version string) {
+	m := newMove(t, cluster.Options{Size: 3, Command: []string{etcd}, TLS: true})
 	m.addUsers(m.client(m.etcd))
 	old := m.client(m.etcd, "root", "r")
 	m.ok(old.Compact(m.ctx, m.churn(old, "k/before/")))
@@ -48,17 +68,25 @@ func testEverythingMoves(t *testing.T, version string) {
 	app := m.client(m.ours, "app", "a")
 	m.ok(root.Compact(m.ctx, m.churn(app, "k/through/")))
 	floor := m.churn(old, "k/beside/")
+	if etcd == "etcd-3.5.0" { // whose own watches lose the deletions at the compacted revision, which the copy keeps
+		floor++
+	}
 	m.ok(old.Compact(m.ctx, floor))
 	m.readEachOthersWrites(old, app)
 	m.changeUsers(old, root, app)
 
 	m.check(m.run(false, "user name is empty", "cut"))
 	m.check(m.run(false, "permission denied", "cut", "--user=app:a"))
-	m.refuseBesideOtherClients(old)
-	m.eventually(func() error { return m.run(true, "Both have the same keys", "check", "--user=root:r") })
+	flags := []string{"--user=root:r"}
+	if etcd == "etcd-3.6.0" { // whose metrics miss clients
+		flags = append(flags, "--ignore-clients")
+	} else {
+		m.refuseBesideOtherClients(old)
+	}
+	m.eventually(func() error { return m.run(true, "Both have the same keys", append([]string{"check"}, flags...)...) })
 	short := m.hold(app, "k/held")
-	m.cut("--user=root:r")
-	m.cut("--user=root:r")
+	m.cut(flags...)
+	m.cut(flags...)
 	m.same(m.survey(old, floor), m.survey(root, floor))
 	m.ok(app.Put(m.ctx, "k/after", "the cut"))
 	m.client(m.ours, "late", "changed")
@@ -69,10 +97,7 @@ func testEverythingMoves(t *testing.T, version string) {
 	m.etcd.KillAll()
 	m.check(m.etcd.StartAll())
 	for _, n := range m.etcd.Nodes() {
-		m.eventually(func() error {
-			_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: "root", Password: "r"})
-			return err
-		})
+		m.awaitLogin(n)
 	}
 	m.requireFenced(m.client(m.etcd, "root", "r"), short)
 	m.etcd.KillAll()
@@ -82,7 +107,14 @@ func testEverythingMoves(t *testing.T, version string) {
 	m.check(m.ours.StartAll())
 	m.check(m.ours.WaitHealthy(m.ctx))
 	m.ok(app.Revoke(m.ctx, short))
-	m.same(m.survey(root, floor), m.survey(m.client(m.exportTo(version), "root", "r"), floor))
+	m.same(m.survey(root, floor), m.survey(m.client(m.exportTo(etcd, version), "root", "r"), floor))
+}
+
+func (m *move) awaitLogin(n *cluster.Node) {
+	m.eventually(func() error {
+		_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: "root", Password: "r"})
+		return err
+	})
 }
 
 func (m *move) addUsers(c *clientv3.Client) {
@@ -197,8 +229,8 @@ func (m *move) requireFenced(old *clientv3.Client, held clientv3.LeaseID) {
 }
 
 // exportTo takes the way back, with that version's own programs.
-func (m *move) exportTo(version string) *cluster.Cluster {
-	back, dir := clustertest.New(m.t, cluster.Options{Size: 1, Command: []string{"etcd" + version}}), m.t.TempDir()
+func (m *move) exportTo(etcd, version string) *cluster.Cluster {
+	back, dir := clustertest.New(m.t, cluster.Options{Size: 1, Command: []string{etcd}}), m.t.TempDir()
 	n := back.Node(0)
 	for _, command := range []string{
 		fmt.Sprintf("etcdctl --endpoints %s --user root:r snapshot save %s/backup.db", m.ours.Node(0).ClientURL, dir),
@@ -211,7 +243,7 @@ func (m *move) exportTo(version string) *cluster.Cluster {
 		}
 	}
 	m.check(back.StartAll())
-	m.check(back.WaitHealthy(m.ctx))
+	m.awaitLogin(n) // with authentication on, the /health of 3.5.0 always fails
 	return back
 }
 

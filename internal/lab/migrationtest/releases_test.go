@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -39,7 +40,20 @@ func TestAFailedCutLiftsBothAlarmsOfEtcd35(t *testing.T) {
 
 // Promises: move-1.
 func TestADeletionAtTheCompactedRevisionOfAnEarlyEtcd35IsCopied(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5.12"}})
+	for _, release := range []string{"etcd-3.5.0", "etcd-3.5.12"} {
+		t.Run(release, func(t *testing.T) { copyDeletionAtTheFloor(t, release) })
+	}
+}
+
+// Promises: move-1.
+func TestADeletionAtTheCompactedRevisionOfALaterEtcdIsCopied(t *testing.T) {
+	for _, release := range []string{"etcd-3.5", "etcd-3.6.0", "etcd-3.7.0"} {
+		t.Run(release, func(t *testing.T) { copyDeletionAtTheFloor(t, release) })
+	}
+}
+
+func copyDeletionAtTheFloor(t *testing.T, release string) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{release}})
 	old := m.client(m.etcd)
 	m.ok(old.Put(m.ctx, "deleted", ""))
 	m.follow(1)
@@ -49,7 +63,11 @@ func TestADeletionAtTheCompactedRevisionOfAnEarlyEtcd35IsCopied(t *testing.T) {
 	m.ok(old.Compact(m.ctx, both.Header.Revision, clientv3.WithCompactPhysical()))
 	m.check(m.ours.StartAll())
 	m.requireWritesSoon()
-	m.cut()
+	if release == "etcd-3.6.0" { // whose metrics miss clients
+		m.cut("--ignore-clients")
+	} else {
+		m.cut()
+	}
 }
 
 func TestACutDoesNotTrustTheMetricsOfAnEarlyEtcd36(t *testing.T) {
@@ -68,5 +86,20 @@ func TestAMemberOfEtcd35ThatWasNeverHeardCountsAsShortOfRoom(t *testing.T) {
 	raised, err := m.client(m.etcd).AlarmList(m.ctx)
 	if m.check(err); len(raised.Alarms) != 2 {
 		t.Errorf("the fence is %v, which a space alarm of the absent member would lift", raised.Alarms)
+	}
+}
+
+// Promises: move-3.
+func TestAMemberOfEtcd35ThatTheSettingsLeaveOutCannotLiftTheFence(t *testing.T) {
+	quotas := []string{"--quota-backend-bytes=1000000000", "--quota-backend-bytes=1000000"}
+	m := newMove(t, cluster.Options{Size: 2, Command: []string{"etcd-3.5"}, NodeFlags: func(index int) []string { return []string{quotas[index]} }})
+	m.follow(1, from(m.etcd.Node(0).ClientURL))
+	m.cut("--ignore-clients")
+	full := pb.NewKVClient(m.etcd.Node(1).Conn())
+	if _, err := full.Put(m.ctx, &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1_000_000)}); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		t.Fatalf("a put over the quota gave %v", err)
+	}
+	if _, err := full.DeleteRange(m.ctx, &pb.DeleteRangeRequest{Key: []byte("k")}); !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+		t.Errorf("a deletion past the fence gave %v", err)
 	}
 }
