@@ -41,6 +41,7 @@ func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 	path := filepath.Join(t.TempDir(), torture.HistoryFile)
 	clients, err := torture.Begin(m.ctx, torture.Conns(m.ours), load, path, false)
 	m.check(err)
+	began := time.Now()
 
 	for _, c := range []*cluster.Cluster{m.ours, m.etcd} {
 		leader, err := c.Leader(m.ctx)
@@ -64,14 +65,18 @@ func TestPromisesHoldThroughAMigrationWithCrashes(t *testing.T) {
 	m.requireEtcdGoesOnWithout(leader)
 	m.resumeUnheard(leader)
 	m.check(m.etcd.WaitHealthy(m.ctx))
+	deposed := m.deposeByPause()
+	resumed := time.Since(began)
+	deposed.Resume()
+	m.check(m.etcd.WaitHealthy(m.ctx))
 	m.eventually(func() error { return m.run(true, "Both have", "check") })
+	expired := m.leasesExpiredBy(deposed.Node) - deposed.expired
 	m.cut()
 	m.etcd.KillAll()
 	time.Sleep(2 * time.Second)
 
 	m.check(clients.Finish(m.ctx))
-	report, err := torture.Check(path)
-	m.check(err)
+	report := m.checkBeside(path, m.revokedBy(deposed), expired, resumed)
 	if t.Log(report); !report.Passed() || report.Counts[history.Writes] < 100 || report.Counts[history.Renewals] == 0 {
 		t.Error("a promise was broken, or little was checked")
 	}

@@ -137,7 +137,13 @@ func migrateWithChores(t *testing.T, seed uint64) {
 			t.Fatal("a backup made a second store beside etcd")
 		}
 	}
-	o.eventually(func() error { return o.cutDuring(chores, random) })
+	var began time.Time
+	o.eventually(func() error {
+		began = time.Now()
+		return o.run(true, "Both have", "check", "--ignore-clients")
+	})
+	span := 2 * time.Since(began)
+	o.eventually(func() error { return o.cutDuring(chores, span, random) })
 	if !o.etcdIsFenced() {
 		t.Error("both stores take writes")
 	}
@@ -158,13 +164,8 @@ func migrateWithChores(t *testing.T, seed uint64) {
 	}
 }
 
-// cutDuring starts the chores around a cut, and clears them, so that a cut that they have stopped can be made without.
-func (o *operator) cutDuring(chores []func() error, random *rand.Rand) error {
-	began := time.Now()
-	if err := o.run(true, "Both have", "check", "--ignore-clients"); err != nil {
-		return err
-	}
-	span := 2 * time.Since(began)
+// cutDuring starts the chores around a cut, and clears them, so that a cut that they have stopped, or robbed of its answer, is repeated without.
+func (o *operator) cutDuring(chores []func() error, span time.Duration, random *rand.Rand) error {
 	var work errgroup.Group
 	for _, chore := range chores {
 		if delay := time.Duration(random.Float64() * float64(span)); chore != nil {

@@ -173,7 +173,8 @@ func TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind(t *testing.T) {
 	m.check(err)
 	for began := time.Now(); time.Since(began) < (heldTTL+2)*time.Second; {
 		if <-answers == nil {
-			t.Fatal("the client has given up the other lease")
+			left, err := old.TimeToLive(m.ctx, kept)
+			t.Fatalf("the client has given up the other lease after %v. etcd has %v (%v), and whether the replica runs is %v", time.Since(began), left, err, m.ours.Node(0).Running())
 		}
 	}
 }

@@ -27,8 +27,12 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [certificates-user-could-be-deleted](certificates-user-could-be-deleted.md) | The user of the migration's certificate could be deleted | fixed |
 | [revoked-lease-is-renewed](revoked-lease-is-renewed.md) | A revoked lease was renewed before the cut | fixed |
 | [paused-etcd-ends-a-lease](paused-etcd-ends-a-lease.md) | A paused leader of etcd ends a renewed lease | a limit |
-| [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | fixed |
+| [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | open in part |
 | [priority-returns-the-lead-to-a-voter-without-etcd](priority-returns-the-lead-to-a-voter-without-etcd.md) | `--leader-priority` kept returning the lead to a voter that could not reach etcd | fixed |
 | [unheard-member-lifts-the-fence](unheard-member-lifts-the-fence.md) | A member of etcd 3.5 that was down for the cut lifted the fence | fixed |
 | [restore-that-looks-like-a-deletion](restore-that-looks-like-a-deletion.md) | A restore of etcd passed for a deletion and a compaction | fixed, but for a limit |
 | [live-lease-is-called-gone](live-lease-is-called-gone.md) | Before the cut, a live lease was called gone | fixed |
+| [revoked-right-ends-late](revoked-right-ends-late.md) | A right or a password that was changed on etcd ended late | open in part |
+| [etcd-reverted-with-its-memory](etcd-reverted-with-its-memory.md) | The mirror trusted an etcd that was reverted with its memory | fixed |
+| [late-alarm-gives-errors-of-space](late-alarm-gives-errors-of-space.md) | A failed cut's late alarm gave clients `database space exceeded` | fixed |
+| [operators-run-cannot-repeat-its-cut](operators-run-cannot-repeat-its-cut.md) | The operator's fault run could not repeat a cut that had been made | fixed |

@@ -10,4 +10,7 @@ a lease of 5 s was gone about 1.1 s after its renewal in 5 of 30 runs. In each, 
 **Why it stays.** The deletions are revisions of etcd's, which the mirror must copy. To grant longer leases in etcd and time them here would break the way back before the cut.
 
 **Tests.** That experiment is `TestAPausedLeaderOfEtcdEndsNoLeaseThatItsSuccessorHasRenewed`, which is expected to fail at times.
-The fault run now excuses nothing. Its deposed leader resumes where the replicas can reach it and its peers cannot hear it, so any early end fails the run.
+The fault run pauses two leaders in turn. The first resumes where the replicas can reach it and its peers cannot hear it, and any early end until then fails the run.
+For a while that was the only pause, which made the fault milder than on f7ed10af. The second resumes in full. A lease may then end early only if etcd's own log
+has its revocation, proposed by that member and committed in a later term, and no more may than the member counts as expired.
+In 10 runs, leases ended early in two. All five were among those revocations, so etcd ended them and no replica did.
