@@ -11,7 +11,6 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/refusal"
-	"github.com/swapline/swapline/internal/state"
 )
 
 var errPasswordBehind = status.Error(codes.Unavailable, "this password has yet to be copied from etcd")
@@ -31,7 +30,11 @@ func (s authService) checkCurrentPassword(ctx context.Context, login *pb.Interna
 
 // askEtcd passes over a client that has a live token. It gains nothing by a login, and its keep-alives may be waiting for one.
 func (s authService) askEtcd(ctx context.Context, login *pb.InternalAuthenticateRequest) (accepted bool, _ error) {
-	if behind, err := s.passwordsMayLag(ctx); err != nil || !behind {
+	if !s.replica.Migration().Active() || s.replica.Version() < compat.Fifth {
+		return false, nil
+	}
+	// A login with no name costs no hash, and is refused only if the leader has to pass it on.
+	if _, err := s.replica.Migration().CheckLogin(ctx, new(pb.InternalAuthenticateRequest)); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 		return false, err
 	}
 	if attempt, _, _ := s.beginLogin(ctx, login); attempt.Held != "" {
@@ -42,21 +45,4 @@ func (s authService) askEtcd(ctx context.Context, login *pb.InternalAuthenticate
 		return err
 	})
 	return accepted, refusal.AsStatus(err)
-}
-
-func (s authService) passwordsMayLag(ctx context.Context) (bool, error) {
-	if !s.replica.Migration().Active() || s.replica.Version() < compat.Fifth {
-		return false, nil
-	}
-	view, err := s.reads.PinLinearizable(ctx)
-	if err != nil {
-		return false, err
-	}
-	if view == nil { // a login with no name costs no hash, and fails only if the leader passes it on
-		_, err := s.replica.Migration().CheckLogin(ctx, new(pb.InternalAuthenticateRequest))
-		return err != nil, nil
-	}
-	defer view.Release()
-	m, err := state.MigrationOf(view)
-	return m.Passwords < m.Rights, err
 }

@@ -50,9 +50,6 @@ func (p *proxy) Index(ctx context.Context) (uint64, error) {
 	case state.Migrated:
 		return p.mark().Index, nil
 	case state.Following, state.Cutting:
-		if err := p.accounts.awaitRights(ctx); err != nil {
-			return 0, unavailable(err)
-		}
 		mark, err := p.awaitEtcd(ctx)
 		if err != nil {
 			return 0, unavailable(err)

@@ -1,6 +1,7 @@
 package migrate
 
-// etcd has no watch for its users and roles. So before the mirror shows a change, confirms a read or passes a request on, it asks whether they have changed.
+// etcd has no watch for its users and roles. So before the mirror shows a change or passes a request on, it asks whether they have changed.
+// A read does not ask, since it has too little time for commits of etcd's.
 
 import (
 	"context"
