@@ -39,6 +39,7 @@ var (
 // A proxy has etcd decide this cluster's requests, until the cut.
 type proxy struct {
 	*mirror
+	leases   *leaseCopier
 	accounts *accountCopier
 	// missed is the last of etcd's revisions for which keep-alives have waited in vain.
 	missed atomic.Int64
@@ -76,7 +77,7 @@ func (p *proxy) Forward(ctx context.Context, c state.Credential, request proto.M
 	}
 	header := reply.GetHeader()
 	mark, err := p.awaitRevision(ctx, header.GetRevision())
-	if err != nil || header == nil || p.copyEffect(ctx, request) != nil {
+	if err != nil || header == nil || p.copyEffect(ctx, request, reply) != nil {
 		return state.Result{Err: route.ErrUnknown}
 	}
 	return state.Result{Index: mark.Index, Revision: header.Revision, Reply: reply}
@@ -206,15 +207,21 @@ func (p *proxy) authorize(c state.Credential, request proto.Message) error {
 	return state.Authorize(view, c, request)
 }
 
-// copyEffect returns once the mirror has what a request has changed besides keys and leases, and etcd's leader has a revocation.
-func (p *proxy) copyEffect(ctx context.Context, request proto.Message) error {
+// copyEffect returns once the mirror has what a request has changed besides keys, and etcd's leader has a revocation.
+func (p *proxy) copyEffect(ctx context.Context, request proto.Message, reply etcd.Reply) error {
+	if granted, ok := reply.(*pb.LeaseGrantResponse); ok {
+		return p.leases.copyLease(ctx, granted.ID, granted.TTL)
+	}
 	if compaction, ok := request.(*pb.CompactionRequest); ok {
 		return p.compact(ctx, compaction.Revision)
 	}
 	if revocation, ok := request.(*pb.LeaseRevokeRequest); ok {
 		// The leader of etcd 3.7 renews a lease until it has applied the revocation itself. It answers this only then.
-		_, _, err := p.etcd.GrantedTTLs(ctx, []int64{revocation.ID})
-		return err
+		ttls, _, err := p.etcd.GrantedTTLs(ctx, []int64{revocation.ID})
+		if err != nil {
+			return err
+		}
+		return p.leases.copyLease(ctx, revocation.ID, ttls[0])
 	}
 	if !strings.HasPrefix(string(proto.MessageName(request).Name()), "Auth") {
 		return nil

@@ -29,6 +29,19 @@ func (lc *leaseCopier) tendLeases(ctx context.Context) error {
 	return err
 }
 
+// copyLease stores a grant, or with no TTL a revocation, so that a backup has it. The next poll mends two that cross.
+func (lc *leaseCopier) copyLease(ctx context.Context, id, ttl int64) error {
+	for lc.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase != state.Cutting }) && lc.Active() {
+		lc.recording.RLock()
+		if r := lc.record.Load(); r.Phase != state.Cutting && r.Mirrors() { // no poll follows a cut's own copy
+			defer lc.recording.RUnlock()
+			return lc.opts.Propose(ctx, state.MirrorLeases([]state.LeaseChange{{LeaseStamp: state.LeaseStamp{ID: id}, TTL: ttl}}))
+		}
+		lc.recording.RUnlock()
+	}
+	return ctx.Err()
+}
+
 // copyLeases gives the mirror the leases that etcd has, and counts them. Unless it is thorough,
 // it does not ask again for the TTL of an ID that the mirror has. It needs lc.mu.
 func (lc *leaseCopier) copyLeases(ctx context.Context, thorough bool) (count int, _ error) {

@@ -73,7 +73,7 @@ func New(opts Options, confirm func(context.Context) error) (_ *Migration, err e
 	}
 	leases, accounts := &leaseCopier{mirror: m}, newAccountCopier(m)
 	return &Migration{
-		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{mirror: m, accounts: accounts},
+		mirror: m, keys: &keyCopier{m, accounts}, leases: leases, accounts: accounts, proxy: &proxy{mirror: m, leases: leases, accounts: accounts},
 		cutter: &cutter{mirror: m, leases: leases, comparer: &comparer{m, leases, accounts}}, confirm: confirm,
 	}, err
 }

@@ -29,8 +29,8 @@ type mirror struct {
 	active   atomic.Bool
 	record   atomic.Pointer[record]
 	progress progress
-	// recording is held while the record is read and changed.
-	recording sync.Mutex
+	// recording is held while the record is read and changed, and shared by proposals that no change may overtake.
+	recording sync.RWMutex
 	// writing has one of allWrites taken for each request of a client that is at etcd.
 	writing *semaphore.Weighted
 	// lifted counts the cuts of whose fences this replica has seen that no part is left.

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -114,6 +115,31 @@ func TestALeaseThatEtcdHasYetToRevokeIsNotCalledGone(t *testing.T) {
 	left, err := m.client(m.ours).TimeToLive(m.ctx, lease.ID)
 	if m.check(err); left.TTL < 0 {
 		t.Errorf("the TTL is %d, though etcd's next leader would start the lease afresh", left.TTL)
+	}
+}
+
+// Promises: backup-1.
+func TestABackupFromBeforeTheCutHasTheGrantsAndRevocationsThatWereAcknowledged(t *testing.T) {
+	m, between := newInterceptedMove(t, 1)
+	ours := m.client(m.ours)
+	revoked, err := ours.Grant(m.ctx, 2000)
+	m.check(err)
+	m.check(m.run(true, "leases (1)", "check", "--ignore-clients"))
+	m.await(between.hold(isCall(pb.Lease_LeaseLeases_FullMethodName)))
+	m.ok(ours.Revoke(m.ctx, revoked.ID))
+	granted, err := ours.Grant(m.ctx, 3000)
+	m.check(err)
+	saved, restored := savedBackup{path: filepath.Join(t.TempDir(), "backup.db")}, clustertest.New(t, cluster.Options{Size: 1})
+	m.check(m.ours.Node(0).SaveBackup(m.ctx, saved.path))
+	m.check(restored.Node(0).Wipe())
+	(&operator{move: m}).restore(saved, restored.Node(0).DataDir, "--etcd-is-gone")
+	m.check(restored.StartAll())
+	m.check(restored.WaitHealthy(m.ctx))
+	for id, want := range map[clientv3.LeaseID]int64{revoked.ID: 0, granted.ID: 3000} {
+		got, err := m.client(restored).TimeToLive(m.ctx, id)
+		if m.check(err); got.GrantedTTL != want {
+			t.Errorf("a lease has a TTL of %d, for %d", got.GrantedTTL, want)
+		}
 	}
 }
 

@@ -36,3 +36,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [etcd-reverted-with-its-memory](etcd-reverted-with-its-memory.md) | The mirror trusted an etcd that was reverted with its memory | fixed |
 | [late-alarm-gives-errors-of-space](late-alarm-gives-errors-of-space.md) | A failed cut's late alarm gave clients `database space exceeded` | fixed |
 | [operators-run-cannot-repeat-its-cut](operators-run-cannot-repeat-its-cut.md) | The operator's fault run could not repeat a cut that had been made | fixed |
+| [backup-lacks-granted-leases](backup-lacks-granted-leases.md) | A backup from before the cut lacked leases that Swapline had granted | fixed |
