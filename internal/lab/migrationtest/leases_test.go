@@ -118,7 +118,7 @@ func TestALeaseThatEtcdHasYetToRevokeIsNotCalledGone(t *testing.T) {
 	}
 }
 
-// Promises: backup-1.
+// Promises: move-2.
 func TestABackupFromBeforeTheCutHasTheGrantsAndRevocationsThatWereAcknowledged(t *testing.T) {
 	m, between := newInterceptedMove(t, 1)
 	ours := m.client(m.ours)
