@@ -4,25 +4,30 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 // Promises: lock-1, lock-2.
 func TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
-	if err := start(t, cluster.Options{Size: 1}).endACampaignThatGoHasTakenOver(2 * time.Second); err != nil {
+	if err := start(t, cluster.Options{Size: 1}).endACampaignThatGoHasTakenOver(30 * time.Second); err != nil {
 		t.Error(err)
 	}
 }
 
 // endACampaignThatGoHasTakenOver waits for a wrong deletion until its patience ends.
-func (h harness) endACampaignThatGoHasTakenOver(patience time.Duration) error {
+func (h harness) endACampaignThatGoHasTakenOver(patience time.Duration, meanwhile ...func()) error {
 	n, client := h.Node(0), h.client(h.Node(0))
 	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
 	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
@@ -32,6 +37,9 @@ func (h harness) endACampaignThatGoHasTakenOver(patience time.Duration) error {
 		_, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(waiting, request)
 	}()
 	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	for _, step := range meanwhile {
+		step()
+	}
 	later, won := concurrency.NewElection(session, "e"), make(chan error, 1)
 	go func() { won <- later.Campaign(h.ctx, "b") }()
 	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
@@ -70,7 +78,10 @@ func TestACallThatEndsWhileItsKeyIsOnItsWayHoldsNothing(t *testing.T) {
 	client := h.client(leader)
 	h.abandonCampaign(leader, h.largeCampaign(client))
 	h.Heal()
-	time.Sleep(2 * time.Second) // for the put
+	time.Sleep(5 * time.Second) // for the put, and its withdrawal
+	if must(client.Get(h.ctx, "e/", clientv3.WithPrefix())).Count > 0 {
+		t.Error("the call has failed, but its key leads")
+	}
 	h.expectNoLeader(client)
 }
 
@@ -80,7 +91,14 @@ func (h harness) expectNoLeader(client *clientv3.Client) {
 	h.expect("the next campaign", concurrency.NewElection(must(concurrency.NewSession(client)), "e").Campaign(soon, "c"), nil)
 }
 
-func TestACallWhoseWriteIsNotAnsweredHoldsNothing(t *testing.T) {
+func TestACallWhoseWriteIsNotAnsweredHoldsNothing(t *testing.T) { leaveAWriteUnanswered(t, "") }
+
+// That client is given another error for an unknown outcome.
+func TestNodesCallWhoseWriteIsNotAnsweredHoldsNothing(t *testing.T) {
+	leaveAWriteUnanswered(t, "grpc-node-js/1.9.0")
+}
+
+func leaveAWriteUnanswered(t *testing.T, agent string) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true, Flags: patientVoters})
 	leader, slow := must(h.Leader(h.ctx)), h.follower()
 	client := h.client(leader)
@@ -91,7 +109,9 @@ func TestACallWhoseWriteIsNotAnsweredHoldsNothing(t *testing.T) {
 	must(h.client(slow).Put(h.ctx, "k", "v"))
 	h.SetLink(leader, slow, cluster.Link{Delay: 500 * time.Millisecond})
 	brief, leave := context.WithCancel(h.ctx)
-	go func() { _, _ = v3electionpb.NewElectionClient(slow.Conn()).Campaign(brief, request) }()
+	conn := must(grpc.NewClient(strings.TrimPrefix(slow.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent(agent)))
+	defer conn.Close()
+	go func() { _, _ = v3electionpb.NewElectionClient(conn).Campaign(brief, request) }()
 	<-written
 	h.Partition(cluster.Reset, slow)
 	leave()
@@ -119,4 +139,30 @@ func TestARetriedCampaignKeepsItsKeyWhenTheFirstCallsPutComesLate(t *testing.T) 
 	time.Sleep(2 * time.Second) // for the put, and a wrong deletion
 	h.expect("resign", first.Resign(h.ctx), nil)
 	h.expect("the retry", <-won, nil)
+}
+
+// Promises: lock-2.
+func TestARetriedCampaignWinsThoughTheFirstCallArrivesAfterIt(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	n, client := h.Node(0), h.client(h.Node(0))
+	first, elections := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), v3electionpb.NewElectionClient(n.Conn())
+	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
+	request, won := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}, make(chan error, 1)
+	go func() { won <- second(elections.Campaign(h.ctx, request)) }()
+	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	late, leave := context.WithCancel(h.ctx)
+	go func() { _, _ = elections.Campaign(late, request) }()
+	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
+	leave()
+	<-client.Watch(h.ctx, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
+	h.expect("resign", first.Resign(h.ctx), nil)
+	h.expect("win", <-won, nil)
+}
+
+// Promises: lock-1, lock-2.
+func TestACampaignFromBeforeVersion5LeavesTheKeyOfAWaitingGoElection(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
+	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(5*time.Second, func() {
+		must(exec.CommandContext(h.ctx, clustertest.Binary(t), "upgrade", "finish", "--endpoints", h.Node(0).ClientURL).Output())
+	}), nil)
 }

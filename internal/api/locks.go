@@ -96,7 +96,7 @@ func (s lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (r
 			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
 				return errSessionExpired
 			}
-			if !errors.Is(err, errSessionExpired) || !s.lapsed(ctx, c) && !s.takenBack(ctx, c) || ctx.Err() != nil {
+			if !errors.Is(err, errSessionExpired) || !s.displaced(ctx, c) && !s.takenBack(ctx, c) || ctx.Err() != nil {
 				return err
 			}
 		}
@@ -111,9 +111,16 @@ func (s lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest
 
 func (s lockService) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (reply *v3electionpb.CampaignResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
-		reply = &v3electionpb.CampaignResponse{Header: header, Leader: c.key}
-		return err
+		for again := false; ; again = true {
+			c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
+			reply = &v3electionpb.CampaignResponse{Header: header, Leader: c.key}
+			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+				return errNotLeader
+			}
+			if !errors.Is(err, errNotLeader) || !s.displaced(ctx, c) {
+				return err
+			}
+		}
 	})
 	return reply, err
 }
@@ -219,7 +226,7 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 	lasting, cancel := pastCaller(ctx)
 	entered, err := s.kv.Txn(lasting, state.Contend(c.id, rewrite))
 	if cancel(); err != nil {
-		if c.id != 0 && (status.Code(err) == codes.Unavailable || state.ReplyWasDropped(err)) {
+		if c.id != 0 && (status.Code(err) == codes.Unavailable || status.Code(err) == codes.DataLoss || state.ReplyWasDropped(err)) {
 			s.withdrawals.start(rpc.StreamOf(ctx), c)
 		}
 		return contender{}, nil, err
@@ -325,8 +332,9 @@ func (s lockService) advance(ctx context.Context, c contender, stage state.CallS
 	return refusal.ErrDisputed
 }
 
-// lapsed reports whether a key that has gone went because this replica was away when its turn came.
-func (s lockService) lapsed(ctx context.Context, c contender) bool {
+// displaced reports whether a key went because the call seemed dead: this replica was away when its turn
+// came, or another call with its lease arrived later and then failed.
+func (s lockService) displaced(ctx context.Context, c contender) bool {
 	return c.id != 0 && errors.Is(s.advance(ctx, c, state.CallWaits), state.ErrWithdrawn)
 }
 

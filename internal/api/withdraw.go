@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -61,7 +62,7 @@ func (w *withdrawals) repeat(credential state.Credential, c contender) {
 		if state.Denies(err) { // the caller has lost its rights since it wrote the key
 			credential = state.Server
 		}
-		if err == nil || !wait.Sleep(w.life, pause) {
+		if err == nil || errors.Is(err, state.ErrWithdrawn) || !wait.Sleep(w.life, pause) {
 			return
 		}
 	}

@@ -192,7 +192,7 @@ func TestWaitersThatLeaveTogetherTakeOneWriteEach(t *testing.T) {
 // Promises: lock-1, lock-2.
 func TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
-	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(2*time.Second), nil)
+	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(30*time.Second), nil)
 }
 
 func TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing(t *testing.T) {

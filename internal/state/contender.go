@@ -8,6 +8,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -28,7 +29,7 @@ const WithdrawalsSince = compat.Fifth
 const (
 	// mostCalls bounds a list. Past it, the oldest calls are merged into one that is never withdrawn.
 	mostCalls = 64
-	// mostBarred bounds the list of calls that were withdrawn before their transactions came.
+	// mostBarred bounds the list of calls that were withdrawn before their transactions came, or displaced.
 	mostBarred = 1024
 	// mostRivals bounds the search for an older key, so that a withdrawal is never long.
 	mostRivals = StepWork
@@ -36,7 +37,7 @@ const (
 
 var (
 	barredKey = schema.ContenderCalls.From
-	// ErrWithdrawn refuses a step of a call that has been withdrawn, or whose turn has lapsed.
+	// ErrWithdrawn refuses a step of a call that has been withdrawn, or has lost its key through no act of its client.
 	ErrWithdrawn = status.Error(codes.Aborted, "swapline: the call has been withdrawn")
 )
 
@@ -52,6 +53,10 @@ type call struct {
 	putAt int64
 	stage CallStage
 }
+
+// takenOver is the only entry on a key that a client library has taken over while it had no list. A call from before
+// there were lists may still wait on that key, and would withdraw it with a transaction.
+var takenOver = call{putAt: math.MaxInt64}
 
 func indexOfCall(calls []call, id CallID) int {
 	return slices.IndexFunc(calls, func(c call) bool { return c.id == id })
@@ -157,7 +162,7 @@ func (u *update) addCall(old, next *version) error {
 		return err
 	}
 	calls, err := callsOn(u.r, old)
-	if old.live() && calls == nil {
+	if old.live() && (calls == nil || calls[0] == takenOver) {
 		return err
 	}
 	if allWait(calls) {
@@ -175,7 +180,7 @@ func (u *update) admitContender(req proto.Message) error {
 	txn, _ := req.(*pb.TxnRequest)
 	key := ContendedKey(txn)
 	if key == nil {
-		return nil
+		return u.admitUnlistedWithdrawal(txn)
 	}
 	if id := callOf(txn); id != 0 {
 		return u.refuseBarred(id)
@@ -184,7 +189,40 @@ func (u *update) admitContender(req proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return u.dropCalls(&v)
+	calls, err := callsOn(u.r, &v)
+	switch {
+	case err != nil || !v.live() || !isContenderKey(key, v.lease) || slices.Contains(calls, takenOver):
+		return err
+	case calls != nil:
+		return u.dropCalls(&v)
+	}
+	version, err := ClusterVersion(u.r)
+	if version >= WithdrawalsSince {
+		storeCalls(u.batch, callsKey(&v), []call{takenOver})
+	}
+	return err
+}
+
+// admitUnlistedWithdrawal refuses the transaction with which a call that has no ID withdraws, if its key has been taken over.
+// That compares the key's last change, and deletes the key in a nested transaction unless no rival is older.
+func (u *update) admitUnlistedWithdrawal(t *pb.TxnRequest) error {
+	if len(t.GetCompare()) != 1 || len(t.Success) != 1 || len(t.Failure) != 0 || t.Compare[0].Target != pb.Compare_MOD {
+		return nil
+	}
+	key, nested := t.Compare[0].Key, t.Success[0].GetRequestTxn()
+	if len(nested.GetCompare()) != 1 || len(nested.Success) != 0 || len(nested.Failure) != 1 || nested.Compare[0].Target != pb.Compare_CREATE ||
+		len(nested.Compare[0].RangeEnd) == 0 || !bytes.Equal(key, nested.Failure[0].GetRequestDeleteRange().GetKey()) {
+		return nil
+	}
+	v, err := u.newest(key)
+	if err != nil {
+		return err
+	}
+	calls, err := callsOn(u.r, &v)
+	if slices.Contains(calls, takenOver) {
+		return ErrWithdrawn
+	}
+	return err
 }
 
 func (u *update) refuseBarred(id CallID) error {
@@ -242,7 +280,7 @@ func (u *update) withdraw(e envelope) error {
 	i := indexOfCall(calls, w.Call)
 	if i < 0 {
 		if w.PutAt == 0 {
-			err = u.bar(w.Call)
+			err = u.bar(call{id: w.Call})
 		}
 		return err
 	}
@@ -255,16 +293,21 @@ func (u *update) withdraw(e envelope) error {
 		}
 	}
 	if goes {
-		return u.deleteRange(&pb.DeleteRangeRequest{Key: w.Key})
+		return u.displace(&v, calls)
 	}
 	u.setCalls(&v, calls)
 	return nil
 }
 
-func (u *update) bar(id CallID) error {
+func (u *update) bar(calls ...call) error {
 	barred, err := loadCalls(u.r, barredKey)
-	if err == nil && indexOfCall(barred, id) < 0 {
-		barred = append(barred, call{id: id})
+	before := len(barred)
+	for _, c := range calls {
+		if indexOfCall(barred, c.id) < 0 {
+			barred = append(barred, call{id: c.id})
+		}
+	}
+	if err == nil && len(barred) > before {
 		storeCalls(u.batch, barredKey, barred[max(len(barred)-mostBarred, 0):])
 	}
 	return err

@@ -39,9 +39,10 @@ func (c contest) withdraw(w Withdrawal, keysLeft int64) {
 	same(c.t, "keys left", c.get(keys(contenderKey, "")).Count, keysLeft)
 }
 
+// lists counts those of keys. The list of barred calls belongs to none.
 func (c contest) lists() int {
 	return read(c.node, func(r backend.Reader) (lists int, _ error) {
-		err := r.Scan(schema.MetaBucket, schema.ContenderCalls.From, schema.ContenderCalls.To, func(_, _ []byte) bool { lists++; return true })
+		err := r.Scan(schema.MetaBucket, callsKey(&version{}), schema.ContenderCalls.To, func(_, _ []byte) bool { lists++; return true })
 		return lists, err
 	})
 }

@@ -34,7 +34,7 @@ func waiterKey(v *version) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(waitersPrefix), uint64(v.created))
 }
 
-// AdvanceCall encodes a call's next stage. It can be repeated, and fails with [ErrWithdrawn] if the call has lapsed.
+// AdvanceCall encodes a call's next stage. It can be repeated, and fails with [ErrWithdrawn] if the call has been displaced.
 func AdvanceCall(key []byte, id CallID, stage CallStage) Command {
 	return Withdrawal{Key: key, Call: id}.command(stage)
 }
@@ -104,10 +104,13 @@ func (u *update) lapse(v *version, calls []call, created int64) error {
 	if v.created != created || !allWait(calls) {
 		return nil
 	}
-	for _, c := range calls {
-		if err := u.bar(c.id); err != nil {
-			return err
-		}
+	return u.displace(v, calls)
+}
+
+// displace deletes a key whose calls seem dead. One that is not learns of that at its next stage, and can queue again.
+func (u *update) displace(v *version, calls []call) error {
+	if err := u.bar(calls...); err != nil {
+		return err
 	}
 	return u.deleteRange(&pb.DeleteRangeRequest{Key: bytes.Clone(v.key)})
 }

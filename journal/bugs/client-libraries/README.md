@@ -35,3 +35,6 @@
 | [node-shut-out-by-a-pause-of-the-leader](node-shut-out-by-a-pause-of-the-leader.md) | A pause of the leader shut Node's client out for 5 s | fixed |
 | [node-repeats-a-write-behind-grpc-proxy](node-repeats-a-write-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, Node repeats a write that timed out | open |
 | [quick-rolling-restart-shuts-node-out](quick-rolling-restart-shuts-node-out.md) | A quick rolling restart shut Node's client out | open in part |
+| [campaign-from-before-version-5](campaign-from-before-version-5.md) | A Campaign call from before version 5 gave two leaders after it | fixed |
+| [late-campaign-fails-its-retry](late-campaign-fails-its-retry.md) | A Campaign call that arrived after its retry made that fail | fixed |
+| [nodes-lock-call-is-not-withdrawn](nodes-lock-call-is-not-withdrawn.md) | A Lock call from Node whose write timed out held the lock | fixed |
