@@ -51,7 +51,7 @@ func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthen
 		return reply, err
 	}
 	if err == nil {
-		err = s.gate.Check(ctx, login.Name, attempt)
+		err = s.gate.Check(ctx, login.Name, s.replica.Proofs().Judge(ctx, attempt))
 	}
 	if err != nil {
 		return nil, refusal.AsStatus(err)

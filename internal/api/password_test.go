@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -138,5 +139,30 @@ func TestCallsThatClientsDoNotRepeatOutlastALeadersSilence(t *testing.T) {
 		h.expect("give a round up", follower.WaitMetric(h.ctx, refusals, before+1), nil)
 		h.Heal()
 		h.expect(name, <-done, nil)
+	}
+}
+
+func TestEveryReplicaStoresTheKeyOfProofsAndNoBackupHasIt(t *testing.T) {
+	h := start(t, cluster.Options{Size: 2})
+	issuer, reader := h.Node(0), must(h.AddReadReplica())
+	h.enableAuth(h.client(issuer))
+	held := h.loginOnce(issuer, "machine")
+	must(h.tryLogin(held, reader, "machine", password))
+	keys := map[string]bool{}
+	for _, n := range []*cluster.Node{issuer, h.Node(1), reader} {
+		var stored []byte
+		h.expect("store", cluster.Poll(h.ctx, func() (err error) {
+			stored, err = os.ReadFile(filepath.Join(n.DataDir, "replica", "proof-keys"))
+			return err
+		}), nil)
+		keys[string(stored)] = true
+	}
+	stream := must(h.login("root", issuer).SnapshotWithVersion(h.ctx)).Snapshot
+	defer stream.Close()
+	backup := must(io.ReadAll(stream))
+	for key := range keys {
+		if leaked := bytes.Contains(backup, []byte(key)); leaked || len(keys) != 1 {
+			t.Errorf("there are %d keys, and the backup has this one: %t", len(keys), leaked)
+		}
 	}
 }

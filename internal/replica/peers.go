@@ -44,6 +44,7 @@ func (r *Replica) servePeers() {
 		peer.CallTimeline:      r.Times.Serve,
 		peer.CallReport:        r.surveyor.Own.Serve,
 		peer.CallStays:         r.Duties().ServeStays,
+		peer.CallProofKeys:     r.proofs.Serve,
 		peer.CallExposure:      r.port.ServeExposure,
 	} {
 		if r.store.Partial() && method != peer.CallReport { // it must never pass for a replica with a whole file

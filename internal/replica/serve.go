@@ -45,6 +45,7 @@ type servingParts struct {
 	watches   *watch.Hub
 	borrower  *watchpeer.Borrower
 	tokens    atomic.Pointer[token.Keeper]
+	proofs    *token.Proofs
 }
 
 func (r *Replica) wireReads() {
@@ -129,7 +130,7 @@ func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 	}
 	keeper := token.NewKeeper(token.Options{
 		TTL: ttl, Pin: r.store.Backend.Pin, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: wall,
-		Member: func() uint64 { return r.store.Identity().Member }, Borrow: r.leases.Holders.BorrowToken,
+		Member: func() uint64 { return r.store.Identity().Member }, Borrow: r.leases.Holders.BorrowToken, Proofs: r.proofs,
 	})
 	r.tokens.Store(keeper)
 	return keeper

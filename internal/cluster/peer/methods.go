@@ -47,6 +47,7 @@ const (
 	CallRegionCard    Method = 198 // your role, cluster and record of the regions; from cluster version 4, as are the next two
 	CallRetire        Method = 199 // send your clients away: you are about to be removed
 	CallPledge        Method = 200 // found a cluster with these replicas of your region
+	CallProofKeys     Method = 152 // my keys for tokens' proofs, for yours; from cluster version 5
 	CallTimeline      Method = 193 // which revision did you see at what time?
 )
 

@@ -9,6 +9,7 @@ package datadir
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -128,7 +129,9 @@ func (d Disk) erase() error {
 	if err := eraseFrom(d.State(), backend.Owns); err != nil {
 		return err
 	}
-	return eraseFrom(string(d), func(name string) bool { return name == identityName || name == identityName+".tmp" })
+	return eraseFrom(string(d), func(name string) bool {
+		return slices.Contains([]string{identityName, identityName + ".tmp", proofKeysName, proofKeysName + ".tmp"}, name)
+	})
 }
 
 // eraseFrom deletes the files of dir that are ours, and dir if it had no others.

@@ -89,7 +89,7 @@ func (g *Gate) verify(ctx context.Context, l *lane, attempt auth.Attempt) (numbe
 	if suspect {
 		_ = g.retries.Acquire(ctx, 1)
 		defer g.retries.Release(1)
-	} else if attempt.Held != "" && auth.ProofIn(attempt.Held) == "" {
+	} else if attempt.Unproven() {
 		defer g.holderWaits()()
 	}
 	_ = g.slots.hold(ctx, func() error {

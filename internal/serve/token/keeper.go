@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -47,6 +48,8 @@ type Options struct {
 	Commit   func(context.Context, state.Command) state.Result
 	// Borrow, unless it is nil, looks for a token that needs no new session, at most until its context ends.
 	Borrow func(ctx context.Context, claim, password string) (token string, found bool)
+	// Proofs proves passwords from cluster version 5. The Keeper runs it.
+	Proofs *Proofs
 	// Wall is the wall clock.
 	Wall func() time.Time
 }
@@ -91,7 +94,7 @@ func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, er
 	}
 	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
 		claim := auth.ClaimIn(answer)
-		if proof := k.prove(claim, password); proof != "" {
+		if proof := k.prove(ctx, claim, password); proof != "" {
 			ctx, cancel := context.WithTimeout(ctx, openWait)
 			defer cancel()
 			if token, err := k.open(ctx, claim, proof); err == nil {
@@ -116,17 +119,21 @@ func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string) (stri
 			cancel()
 		}
 	}).Stop()
-	token, err := k.open(ctx, claim, k.prove(claim, password))
+	token, err := k.open(ctx, claim, k.prove(ctx, claim, password))
 	if len(borrowed) > 0 {
 		return <-borrowed, nil
 	}
 	return token, err
 }
 
-func (k *Keeper) prove(claim, password string) string {
+func (k *Keeper) prove(ctx context.Context, claim, password string) string {
 	view := k.opts.Pin()
-	defer view.Release()
-	return auth.Prove(view, claim, password)
+	if version, _ := state.ClusterVersion(view); version < compat.Fifth {
+		defer view.Release()
+		return auth.Prove(view, claim, password)
+	}
+	view.Release()
+	return k.opts.Proofs.prove(ctx, claim, password)
 }
 
 func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) {
@@ -215,6 +222,9 @@ func (k *Keeper) read() (auth.ClockReading, auth.TokenTime) {
 
 // Run reports until ctx ends. What fails to be committed goes into the next report.
 func (k *Keeper) Run(ctx context.Context) {
+	var sharing sync.WaitGroup
+	defer sharing.Wait()
+	sharing.Go(func() { k.opts.Proofs.Run(ctx) })
 	pause := min(k.period/2, longestPause)
 	periodBegan, usesTaken := time.Now(), time.Now()
 	period := k.period // of the tokens that have been reported since periodBegan, the shortest

@@ -61,7 +61,8 @@ func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
-		Wall: func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
+		Proofs: newProofs(new([]byte)),
+		Wall:   func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
 		Commit: func(ctx context.Context, command state.Command) state.Result {
 			if c.closed.Load() {
 				return state.Result{Err: rpctypes.ErrGRPCNoLeader}

@@ -21,3 +21,12 @@ const (
 	// Closed slots open rampStep apart, so that reads can tell of their wait before all have.
 	rampStep = 10 * time.Millisecond
 )
+
+// For proofs.go.
+const (
+	// sharePeriod is how often replicas compare their keys unasked.
+	sharePeriod = 10 * time.Second
+	// keyWait is how long a login waits for the peers' keys, and askPause is how long their answer stands.
+	keyWait  = 300 * time.Millisecond
+	askPause = time.Second
+)

@@ -53,6 +53,7 @@ type Attempt struct {
 	hash     []byte
 	password string
 	proven   bool // by Held, or to the peer that looked it up
+	keyless  bool // the key of the proof in Held is lost
 }
 
 // BeginLogin looks up all that a login depends on, and hashes nothing. etcd's client
@@ -81,7 +82,7 @@ func BeginLogin(r backend.Reader, c Credential, req *pb.InternalAuthenticateRequ
 	ref, claim := splitSessionToken(c.Token)
 	s, left, err := lifeLeft(r, ref)
 	if left > 0 && hmac.Equal([]byte(claim), []byte(attempt.Answer)) {
-		attempt.Held, attempt.proven = c.Token, hmac.Equal([]byte(ProofIn(c.Token)), []byte(a.proof(claim, req.Password)))
+		attempt.Held, attempt.proven = c.Token, hmac.Equal([]byte(ProofIn(c.Token)), []byte(ProofBy(a.secret, claim, req.Password)))
 		if left > s.life/2 {
 			attempt.Answer = c.Token
 		}
@@ -99,17 +100,28 @@ func (a Attempt) Verify() bool { return verified.compare(a.hash, a.password) }
 // Guess is equal for attempts that try one password against one hash.
 func (a Attempt) Guess() Guess { return verified.guess(a.hash, a.password) }
 
-// A token's proof ties it to the password that it was issued for. So a replica that
-// has just started knows the password of a client that logs in again, and a fleet
-// does not queue for bcrypt while its leases run out. Testing a guess against a proof
-// takes the secret as well, so a token has one only if it will stay out of the log.
-func (a settings) proof(claim, password string) string {
-	mac := hmac.New(sha256.New, a.secret)
+// ProofLength is that of what ProofBy returns.
+const ProofLength = 22
+
+// JudgedBy returns the attempt as the proof in Held decides it. With no key, that proves nothing.
+func (a Attempt) JudgedBy(key []byte, proof string) Attempt {
+	a.keyless = key == nil
+	a.proven = a.proven || !a.keyless && hmac.Equal([]byte(proof), []byte(ProofBy(key, ClaimIn(a.Held), a.password)))
+	return a
+}
+
+// Unproven reports whether a live token came with the login, but cannot show whether the password is right.
+func (a Attempt) Unproven() bool { return a.Held != "" && (a.keyless || ProofIn(a.Held) == "") }
+
+// ProofBy ties a token's claim to the password that it was issued for. Testing a guess
+// against a proof takes the key as well, so a token has one only if it will stay out of the log.
+func ProofBy(key []byte, claim, password string) string {
+	mac := hmac.New(sha256.New, key)
 	mac.Write(schema.AppendBytes(schema.AppendBytes([]byte("proof"), claim), password))
 	return tokenEncoding.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// Prove returns the proof of a password that has been checked, for [NewSession].
+// Prove returns the proof of a password that has been checked, for [NewSession]. Its key is in the file, as replicas below cluster version 5 expect.
 // It is empty before cluster version 3, and if r is too old to know the claim.
 func Prove(r backend.Reader, claim, password string) string {
 	a, authErr := loadSettings(r)
@@ -120,7 +132,7 @@ func Prove(r backend.Reader, claim, password string) string {
 	if _, err := a.claimant(claim); err != nil {
 		return ""
 	}
-	return a.proof(claim, password)
+	return ProofBy(a.secret, claim, password)
 }
 
 // NeedsSession reports whether an [Attempt.Answer] is no token until [NewSession] has made it one.
