@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
@@ -32,7 +33,7 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	login := auth.Login(request)
 	reply, err := insist(ctx, s.replica.Verdict, func() (*pb.AuthenticateResponse, error) { return s.checkCurrentPassword(ctx, login) })
 	if err == nil {
-		reply.Token, err = s.tokens.Issue(ctx, reply.Token, request.Password)
+		reply.Token, err = s.tokens.Issue(ctx, reply.Token, request.Password, !clients.MayBeGo(rpc.StreamOf(ctx)))
 	}
 	if refused(err) {
 		return nil, postponeLogin(err)

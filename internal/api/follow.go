@@ -107,6 +107,7 @@ func (s innerSink) SendPart(events [][]byte) error {
 func (s innerSink) Offer([]watch.Response) int                  { return 0 }
 func (s innerSink) Begin(*pb.WatchResponse, int) error          { return nil }
 func (s innerSink) End(reason error)                            { s.stop(reason) }
+func (s innerSink) LogsInAgain() bool                           { return false }
 func (s innerSink) Resumes() bool                               { return false }
 func (s innerSink) HearsRefusals() bool                         { return true }
 func (s innerSink) HearsOnlyCompaction() bool                   { return false }

@@ -19,8 +19,10 @@ import (
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -188,6 +190,10 @@ func (s watchSink) SendPart(events [][]byte) error {
 func (s watchSink) End(err error) { s.call.End(refusal.AsStatus(err)) }
 
 func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
+
+func (s watchSink) LogsInAgain() bool {
+	return s.Resumes() && !token.IsForeign(auth.Present(tokenOf(s.call), "").Token)
+}
 
 func (s watchSink) HearsRefusals() bool { return !clients.Of(s.call).MissesRefusedWatches }
 

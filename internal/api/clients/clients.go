@@ -63,3 +63,8 @@ func Of(call Call) Profile {
 	}
 	return unknown
 }
+
+// MayBeGo reports whether a call could be from etcd's Go client, even one with interceptors of its own or behind etcd's grpc-proxy.
+func MayBeGo(call Call) bool {
+	return Of(call) == etcdGo || strings.Contains(call.Metadata("user-agent"), "grpc-go/")
+}

@@ -152,7 +152,7 @@ func TestTokenWithoutAProofSlowsLeasesAndIsReplaced(t *testing.T) {
 	}
 	for _, closed := range []bool{true, false} {
 		d.closed.Store(closed)
-		if token, err := k.Issue(t.Context(), old, "secret"); err != nil || (token == old) != closed || (auth.ProofIn(token) == "") != closed {
+		if token, err := k.Issue(t.Context(), old, "secret", false); err != nil || (token == old) != closed || (auth.ProofIn(token) == "") != closed {
 			t.Errorf("with the log closed %t, %q became %q, %v", closed, old, token, err)
 		}
 	}

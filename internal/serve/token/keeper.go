@@ -72,7 +72,7 @@ type Keeper struct {
 	filed    time.Duration // the file's, at readAt
 	readAt   time.Time
 	reported time.Time         // when the first reading was committed
-	logins   map[string]logins // in this period, by claim
+	logins   map[string]logins // in this period, by claim and proof
 }
 
 type logins struct {
@@ -88,13 +88,14 @@ func NewKeeper(opts Options) *Keeper {
 }
 
 // Issue returns the token for a login whose password has been checked, given its [auth.Attempt.Answer].
-func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, error) {
+// foreign is set if the login is not from Go: see [IsForeign].
+func (k *Keeper) Issue(ctx context.Context, answer, password string, foreign bool) (string, error) {
 	if auth.NeedsSession(answer) {
-		return k.openOrBorrow(ctx, answer, password)
+		return k.openOrBorrow(ctx, answer, password, foreign)
 	}
 	if (state.Credential{Token: answer}).HasSession() && auth.ProofIn(answer) == "" {
 		claim := auth.ClaimIn(answer)
-		if proof := k.prove(ctx, claim, password); proof != "" {
+		if proof := k.prove(ctx, claim, password, foreign); proof != "" {
 			ctx, cancel := context.WithTimeout(ctx, openWait)
 			defer cancel()
 			if token, err := k.open(ctx, claim, proof); err == nil {
@@ -106,7 +107,7 @@ func (k *Keeper) Issue(ctx context.Context, answer, password string) (string, er
 }
 
 // openOrBorrow takes a borrowed token if the log is slow to open a session.
-func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string) (string, error) {
+func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string, foreign bool) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	borrowed := make(chan string, 1)
@@ -119,26 +120,30 @@ func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string) (stri
 			cancel()
 		}
 	}).Stop()
-	token, err := k.open(ctx, claim, k.prove(ctx, claim, password))
+	token, err := k.open(ctx, claim, k.prove(ctx, claim, password, foreign))
 	if len(borrowed) > 0 {
 		return <-borrowed, nil
 	}
 	return token, err
 }
 
-func (k *Keeper) prove(ctx context.Context, claim, password string) string {
+func (k *Keeper) prove(ctx context.Context, claim, password string, foreign bool) string {
 	view := k.opts.Pin()
 	if version, _ := state.ClusterVersion(view); version < compat.Fifth {
 		defer view.Release()
 		return auth.Prove(view, claim, password)
 	}
 	view.Release()
-	return k.opts.Proofs.prove(ctx, claim, password)
+	proof := k.opts.Proofs.prove(ctx, claim, password)
+	if foreign {
+		proof += foreignMark
+	}
+	return proof
 }
 
 func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) {
 	k.mu.Lock()
-	earlier := k.logins[claim]
+	earlier := k.logins[claim+proof]
 	k.mu.Unlock()
 	if earlier.count >= freshLogins {
 		k.uses.note(earlier.last)
@@ -153,7 +158,7 @@ func (k *Keeper) open(ctx context.Context, claim, proof string) (string, error) 
 	token := tokenAt(result.Index)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.logins[claim] = logins{k.logins[claim].count + 1, token}
+	k.logins[claim+proof] = logins{k.logins[claim+proof].count + 1, token}
 	return token, nil
 }
 

@@ -79,7 +79,7 @@ func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) 
 }
 
 func (c *trio) login(k *Keeper) state.Credential {
-	token, err := k.Issue(c.t.Context(), c.claim, "secret")
+	token, err := k.Issue(c.t.Context(), c.claim, "secret", false)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -26,6 +26,9 @@ const (
 	mostProofKeys = 64
 	// A proof starts with keyNameLength characters that name its key.
 	keyNameLength = 8
+	// foreignMark may follow it.
+	foreignMark = "f"
+	proofLength = keyNameLength + auth.ProofLength
 )
 
 // ProofOptions connects Proofs to its replica.
@@ -192,8 +195,12 @@ func (p *Proofs) drawFirst() []byte {
 // Judge returns an attempt with what its token's proof says of its password.
 func (p *Proofs) Judge(ctx context.Context, attempt auth.Attempt) auth.Attempt {
 	proof := auth.ProofIn(attempt.Held)
-	if len(proof) != keyNameLength+auth.ProofLength {
+	if len(proof) < proofLength {
 		return attempt
 	}
-	return attempt.JudgedBy(p.find(ctx, proof[:keyNameLength]), proof[keyNameLength:])
+	return attempt.JudgedBy(p.find(ctx, proof[:keyNameLength]), proof[keyNameLength:proofLength])
 }
+
+// IsForeign reports whether a token is known to be from a login that was not made in Go. If etcd's
+// Go client presents it, then that client was given the token, and has no password with which to get another.
+func IsForeign(token string) bool { return len(auth.ProofIn(token)) == proofLength+len(foreignMark) }

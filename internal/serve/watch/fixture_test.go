@@ -161,6 +161,7 @@ type caller struct {
 }
 
 func (caller) Offer([]Response) int                        { return 0 }
+func (c caller) LogsInAgain() bool                         { return !c.simple }
 func (c caller) Resumes() bool                             { return !c.simple }
 func (c caller) HearsOnlyCompaction() bool                 { return false }
 func (c caller) HearsRefusals() bool                       { return !c.simple }

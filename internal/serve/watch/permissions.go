@@ -108,7 +108,7 @@ func (s *Stream) refuse(w *watcher, response *pb.WatchResponse, why error) {
 		s.reply(end)
 		return
 	}
-	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Permissions{}) && s.out.sink.Resumes() {
+	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Permissions{}) && s.out.sink.LogsInAgain() {
 		// The token has expired since the stream opened. The client logs in again for a new stream, and repeats the create there.
 		s.move()
 		return
