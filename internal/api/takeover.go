@@ -1,9 +1,11 @@
 package api
 
 // Go's concurrency.Election takes over a key that has its lease and value without writing it, and never looks at it again.
-// Where the state lists no calls, only a write keeps a Campaign call that has failed from withdrawing that key.
+// Its Mutex does the same, but fails if the key is gone when its turn comes.
+// Where the state lists no calls, only a write keeps a call that has failed from withdrawing that key.
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -17,7 +19,7 @@ func (s *server) listsCalls() bool {
 	return s.replica.Version() >= state.WithdrawalsSince && !s.replica.Migration().Active()
 }
 
-// isLibraryCampaign reports whether a transaction is exactly the one with which that Election campaigns.
+// isLibraryCampaign reports whether a transaction is exactly the one with which that Election or Mutex contends.
 func isLibraryCampaign(t *pb.TxnRequest) bool {
 	key := state.ContendedKey(t)
 	if key == nil {
@@ -26,6 +28,10 @@ func isLibraryCampaign(t *pb.TxnRequest) bool {
 	put := t.Success[0].GetRequestPut()
 	campaign := ifCreatedAt(key, 0, putOp(&pb.PutRequest{Key: key, Value: put.Value, Lease: put.Lease}))
 	campaign.Failure = []*pb.RequestOp{rangeOp(&pb.RangeRequest{Key: key})}
+	if len(t.Failure) > 1 { // a Mutex also asks who holds
+		holder := rangeOp(contenders(key[:bytes.LastIndexByte(key, '/')], pb.RangeRequest_ASCEND))
+		campaign.Success, campaign.Failure = append(campaign.Success, holder), append(campaign.Failure, holder)
+	}
 	return proto.Equal(t, campaign)
 }
 

@@ -221,3 +221,24 @@ func TestAWaiterWhoseTurnLapsedInACutQueuesAgain(t *testing.T) {
 	h.expect("win", <-won, nil)
 	h.expectOnlyTheHolder(client)
 }
+
+// Promises: lock-2.
+func TestBelowVersion5ALockCallThatEndsLeavesTheKeyOfAWaitingMutex(t *testing.T) {
+	d := startDeparture(t, holdFourth)
+	later, won := concurrency.NewMutex(d.waiter, "l"), make(chan error, 1)
+	go func() { won <- later.Lock(d.ctx) }()
+	h := d.harness
+	h.expect("wait", cluster.Poll(h.ctx, func() error {
+		for _, n := range h.Nodes() {
+			if n != d.cutOff && must(n.Metric(h.ctx, "swapline_watchers")) > 0 {
+				return nil
+			}
+		}
+		return errors.New("the Mutex does not wait yet")
+	}), nil)
+	h.Heal()
+	h.expect("write", cluster.Poll(h.ctx, func() error { return second(h.client(d.cutOff).Put(h.ctx, "k", "v")) }), nil)
+	time.Sleep(2 * time.Second) // for a wrong deletion to happen
+	h.expect("unlock", d.holder.Unlock(h.ctx), nil)
+	h.expect("win", <-won, nil)
+}

@@ -11,7 +11,7 @@
 | [drain-fails-calls-behind-nginx](drain-fails-calls-behind-nginx.md) | Behind nginx, a drained replica failed calls | fixed |
 | [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | fixed |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
-| [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | open |
+| [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | open in part |
 | [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | fixed |
 | [member-list-refused-at-a-healthy-read-replica](member-list-refused-at-a-healthy-read-replica.md) | MemberList was refused at the last fit read replica | fixed |
 | [node-reads-did-not-fail-over](node-reads-did-not-fail-over.md) | Node's reads failed when one of its three endpoints was cut off | fixed |
@@ -38,3 +38,4 @@
 | [campaign-from-before-version-5](campaign-from-before-version-5.md) | A Campaign call from before version 5 gave two leaders after it | fixed |
 | [late-campaign-fails-its-retry](late-campaign-fails-its-retry.md) | A Campaign call that arrived after its retry made that fail | fixed |
 | [nodes-lock-call-is-not-withdrawn](nodes-lock-call-is-not-withdrawn.md) | A Lock call from Node whose write timed out held the lock | fixed |
+| [ended-call-fails-go-mutex](ended-call-fails-go-mutex.md) | Below version 5, a call that had ended failed a waiting Go Mutex | fixed |

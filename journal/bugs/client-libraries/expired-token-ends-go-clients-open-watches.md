@@ -1,6 +1,6 @@
 # A new watch with an expired token ends the open watches of a Go client with no password
 
-**Status:** open.
+**Status:** open in part.
 
 **Found by** a model-run test of clients and connectors.
 
@@ -8,9 +8,11 @@
 
 **Cause.** The replica moves the stream, so that the client logs in again. One with no password resumes with the same token.
 
-**Ways that were weighed.** None has been built. A stream does not show whether its client has a password.
+**Fix.** From cluster version 5, a token shows if its login was not made in Go, as at the gateway. A Go client that presents it has no password, so only its new watch is refused.
+
+**Left:** a token that a Go program got with `Authenticate`. Its stream does not show whether its client has a password.
 
 - Refusing only the new watch would refuse every later watch of a client that has one.
 - Marking the tokens of Go's logins fails where logins share a session, or a program calls `Authenticate` itself.
 
-**Test.** `TestNewWatchWithAnExpiredTokenLeavesAGoClientsOpenWatchesAlone` is expected to fail.
+**Tests.** `TestNewWatchWithAnExpiredTokenFromTheGatewayLeavesOpenWatchesAlone`. `TestNewWatchWithAnExpiredTokenLeavesAGoClientsOpenWatchesAlone` is expected to fail.

@@ -17,4 +17,7 @@
 **A failed attempt** built the second way, and ran npm's `etcd3` against it. The open watch went on, and got both later events. But each refused watcher emitted `error` and then `connected`.
 And the stream kept its expired token, so both watches that were asked for after a new login were refused too. Without the change both worked. It was dropped.
 
+**At a reconnection,** a client that only watches loses its watches in the same way, once its token has been idle for a TTL. By reading, no replica can mend that:
+the client asks for a new watch with an ended token, which must be refused, and no answer on a stream makes it log in.
+
 **Test.** `TestNewWatchWithAnExpiredTokenLeavesNodesOpenWatchesAlone` is expected to fail.

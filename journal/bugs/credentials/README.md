@@ -23,3 +23,4 @@
 | [version-1-revocation-list-refused](version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded | fixed |
 | [auth-enable-stops-a-read-replica](auth-enable-stops-a-read-replica.md) | `auth enable` did not ask read replicas, and an exposed one stopped | fixed |
 | [revocation-on-a-starved-replica](revocation-on-a-starved-replica.md) | A revocation in a huge list is late on a starved replica | open in part |
+| [backup-and-token-allow-fast-guesses](backup-and-token-allow-fast-guesses.md) | A backup and a token allowed fast guesses at a password | fixed from version 5 |
