@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -37,6 +36,8 @@ type Extract struct {
 	MayEndAt func(index uint64) bool
 	// MayHold reports whether a large delta may grow to a size. If not, Since gives [memory.ErrShort].
 	MayHold func(bytes int) bool
+	// Memory is charged with the list of the changes.
+	Memory *memory.Account
 }
 
 // File sends a new file.
@@ -110,33 +111,35 @@ func (x Extract) eachChange(ctx context.Context, after int64, visit func(*versio
 		indexed--
 	}
 	turn := cores.Turn{Rank: cores.CatchUp}
-	var found []locator
-	var v version
-	for _, span := range x.Held {
-		err := schema.Scan(x.View, schema.IndexBucket, span, func(key, entry []byte) (bool, error) {
-			if err := v.decodeIndexEntry(key, entry); err != nil {
-				return false, err
-			}
-			turn.Step()
-			return true, cmp.Or(q.step(), q.eachVersion(&v, after, func(at locator) {
-				if turn.Step(); at.revision <= indexed {
-					found = append(found, at)
-				}
-			}))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	slices.SortFunc(found, func(a, b locator) int { return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.sub, b.sub)) })
+	found := firstLocators{account: x.Memory}
+	defer found.release()
 	var key [locatorBytes]byte
-	for _, at := range found {
-		turn.Step()
-		if err := q.read(&v, at.append(key[:0])); err != nil {
-			return err
+	for more := true; more; more = found.advance() {
+		var v version
+		for _, span := range x.Held {
+			err := schema.Scan(x.View, schema.IndexBucket, span, func(key, entry []byte) (bool, error) {
+				if err := v.decodeIndexEntry(key, entry); err != nil {
+					return false, err
+				}
+				turn.Step()
+				return true, cmp.Or(q.step(), q.eachVersion(&v, after, func(at locator) {
+					if turn.Step(); at.revision <= indexed {
+						found.add(at)
+					}
+				}))
+			})
+			if err != nil {
+				return err
+			}
 		}
-		if err := visit(&v); err != nil {
-			return err
+		for _, at := range found.sorted() {
+			turn.Step()
+			if err := q.read(&v, at.append(key[:0])); err != nil {
+				return err
+			}
+			if err := visit(&v); err != nil {
+				return err
+			}
 		}
 	}
 	if max(indexed, after) >= q.revision {

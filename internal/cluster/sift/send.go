@@ -7,15 +7,20 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // deltaCopies of a leap's delta are held while it is sent.
 const deltaCopies = 2
+
+// filePoll is how often a feed that needs a new file looks for its turn.
+const filePoll = 20 * time.Millisecond
 
 // A Feed describes one partial replica, and the way to it.
 type Feed struct {
@@ -122,7 +127,9 @@ func (o *sender) leap(ctx context.Context, view *backend.View) error {
 		return err
 	}
 	if begun := o.sifter.lent(o.Replica, o.Unfinished); begun != nil {
+		o.sifter.files.Add(1) // it has had its turn
 		err := o.sendFile(ctx, begun, o.Unfinished.Pieces)
+		o.sifter.files.Add(-1)
 		if begun.Release(); err != nil {
 			return err
 		}
@@ -132,7 +139,7 @@ func (o *sender) leap(ctx context.Context, view *backend.View) error {
 	}
 	claim := o.sifter.Memory.Claim()
 	defer claim.Release()
-	extract := state.Extract{View: view, Held: o.held, Send: o.sendWithCommon, MayEndAt: o.sifter.knowsCommonAt}
+	extract := state.Extract{View: view, Held: o.held, Memory: o.sifter.Lists, Send: o.sendWithCommon, MayEndAt: o.sifter.knowsCommonAt}
 	var wanted int64
 	extract.MayHold = func(bytes int) bool {
 		wanted = deltaCopies * int64(bytes)
@@ -148,10 +155,16 @@ func (o *sender) leap(ctx context.Context, view *backend.View) error {
 	}
 }
 
+// sendNewFile waits its turn, since one huge revision makes all feeds need a file at once.
 func (o *sender) sendNewFile(ctx context.Context) error {
-	o.sifter.files.Add(1) // for Busy, during the flush
+	for !o.sifter.beginFile() {
+		if !wait.Sleep(ctx, filePoll) {
+			return ctx.Err()
+		}
+	}
+	defer o.sifter.files.Add(-1)
 	view, err := o.sifter.store.Backend.PinForTransfer(ctx)
-	if o.sifter.files.Add(-1); err != nil {
+	if err != nil {
 		return err
 	}
 	defer view.Release()
@@ -164,12 +177,10 @@ func (o *sender) sendNewFile(ctx context.Context) error {
 
 // sendFile sends the pieces from one on.
 func (o *sender) sendFile(ctx context.Context, view *backend.View, from uint64) error {
-	o.sifter.files.Add(1)
-	defer o.sifter.files.Add(-1)
 	defer o.sifter.lend(o.Replica, view)()
 	var piece uint64
 	var size int64
-	return state.Extract{View: view, Held: o.held, Send: func(head state.DeltaHead, body []byte) error {
+	return state.Extract{View: view, Held: o.held, Memory: o.sifter.Lists, Send: func(head state.DeltaHead, body []byte) error {
 		view.NoteProgress()
 		head.Piece, piece, size = piece, piece+1, size+int64(len(body))
 		if o.sub.slack.Store(min(2*size, memory.Budget(mostSlack))); head.Piece < from {

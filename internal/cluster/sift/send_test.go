@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/store"
@@ -39,7 +40,7 @@ type upstream struct {
 func newUpstream(t *testing.T) *upstream {
 	u := &upstream{t: t, disk: storetest.Found(t, store.Retention{}, member), pool: memory.NewPool(memory.ClientBytes)}
 	u.Sifter = New(u.disk.Store, prometheus.NewRegistry())
-	u.Memory, u.Logger = u.pool.NewAccount(), slog.New(slog.DiscardHandler)
+	u.Memory, u.Lists, u.Logger = u.pool.NewAccount(), u.pool.NewAccount(), slog.New(slog.DiscardHandler)
 	t.Cleanup(u.Close)
 	view := u.disk.Backend.Pin()
 	defer view.Release()
@@ -105,5 +106,21 @@ func TestLargeLeapWaitsForThePool(t *testing.T) {
 	storetest.Equal(t, "the kind", leap.Kind, state.DeltaLeap)
 	if held < 1<<20 || u.pool.Used() != 0 {
 		t.Errorf("it was charged %d bytes, and %d afterwards", held, u.pool.Used())
+	}
+}
+
+// Promises: read-8.
+func TestFileWaitsItsTurnAndIsChargedWithItsList(t *testing.T) {
+	u := newUpstream(t)
+	u.files.Add(int32(cores.Most()/2 + 1))
+	if _, err := u.firstDelta(Feed{}, 200*time.Millisecond, func() {}); err == nil {
+		t.Error("a file was begun while enough were being sent")
+	}
+	u.files.Add(-1)
+	var held int64
+	_, err := u.firstDelta(Feed{}, patience, func() { held = u.pool.Used() })
+	storetest.Must(t, err)
+	if held == 0 || u.pool.Used() != 0 || u.Busy(1) {
+		t.Errorf("it was charged %d bytes, and %d afterwards; busy: %t", held, u.pool.Used(), u.Busy(1))
 	}
 }

@@ -28,9 +28,10 @@ import (
 
 // A Sifter serves the partial replicas below one replica with a whole file.
 type Sifter struct {
-	// Memory is charged with the large deltas of leaps. It and Logger must be set before the first Send.
-	Memory *memory.Account
-	Logger *slog.Logger
+	// Memory is charged with the large deltas of leaps, and Lists with the changes that a leap or file has yet to send.
+	// They and Logger must be set before the first Send.
+	Memory, Lists *memory.Account
+	Logger        *slog.Logger
 
 	store *store.Store
 	// count is that of the subscriptions.
@@ -69,7 +70,20 @@ func (s *Sifter) Feeding() bool { return s.count.Load() > 0 }
 func (s *Sifter) Busy(replica uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return int(s.files.Load()) > cores.Most()/2 && s.loans[replica] == nil
+	return s.sendsEnough() && s.loans[replica] == nil
+}
+
+func (s *Sifter) sendsEnough() bool { return int(s.files.Load()) > cores.Most()/2 }
+
+// beginFile counts one more, unless enough are being sent.
+func (s *Sifter) beginFile() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sendsEnough() {
+		return false
+	}
+	s.files.Add(1)
+	return true
 }
 
 // Reaches reports whether deltas can lead on from a milestone, so that no file is needed.

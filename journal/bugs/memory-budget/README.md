@@ -31,3 +31,5 @@
 | [health-watches-use-up-the-budget](health-watches-use-up-the-budget.md) | Idle health watches used up the clients' memory | fixed |
 | [partial-replicas-fill-their-upstreams-memory](partial-replicas-fill-their-upstreams-memory.md) | Partial replicas filled their upstream's memory | fixed |
 | [outside-watchers-each-hold-a-large-revision](outside-watchers-each-hold-a-large-revision.md) | Watchers outside a partial replica's prefixes each held a large revision | fixed |
+| [replies-in-a-moving-line-are-dropped](replies-in-a-moving-line-are-dropped.md) | Replies to a flood of writes were dropped though their line was moving | fixed |
+| [lists-of-a-partial-file-are-not-charged](lists-of-a-partial-file-are-not-charged.md) | The list of a partial file's changes was outside the budget, and files passed their limit | fixed |
