@@ -24,7 +24,7 @@ func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Ran
 		}
 		request.Serializable = true // the file has just been found current
 	}
-	if err := s.guard.Read(s.credential(ctx), request); err != nil {
+	if err := s.guard.Read(ctx, s.credential(ctx), request); err != nil {
 		return nil, err
 	}
 	if len(request.RangeEnd) > 0 && state.InKeyOrder(request) {
@@ -52,7 +52,7 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		if err := s.limits.Validate(request); err != nil {
 			return nil, err
 		}
-		if err := s.guard.Read(s.credential(ctx), request); err != nil {
+		if err := s.guard.Read(ctx, s.credential(ctx), request); err != nil {
 			return nil, err
 		}
 		reply, err := queryKeys[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))

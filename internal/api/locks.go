@@ -161,7 +161,7 @@ func (s lockService) Leader(ctx context.Context, request *v3electionpb.LeaderReq
 func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	ctx, all := stream.Context(), contenders(request.Name, pb.RangeRequest_ASCEND)
 	return s.hold(ctx, request, func() error {
-		if err := s.guard.Read(s.credential(ctx), all); err != nil {
+		if err := s.guard.Read(ctx, s.credential(ctx), all); err != nil {
 			return err
 		}
 		var sent int64 // the revision of the last value

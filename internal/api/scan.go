@@ -50,7 +50,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 		return err
 	}
 	ctx := stream.Context()
-	if err := s.guard.Read(s.credential(ctx), request); err != nil {
+	if err := s.guard.Read(ctx, s.credential(ctx), request); err != nil {
 		return err
 	}
 	call := rpc.StreamOf(ctx)

@@ -100,8 +100,6 @@ type finding struct {
 	root bool
 	// suspect is set if the request may be refused, or its caller is unknown.
 	suspect bool
-	// newcomer is set for a suspect whom the file permits the request, and whose login it has yet to apply.
-	newcomer bool
 }
 
 // examine lets a request pass if only a scan could tell, and r cannot scan.
@@ -123,28 +121,33 @@ func (g *Guard) glance(c state.Credential, req proto.Message) finding {
 	return g.examine(view.InMemory(), c, req)
 }
 
-// study is examine for one that may. It also names a user whose login the file has yet to hear of.
-func (g *Guard) study(c state.Credential, req proto.Message) finding {
+// study is examine for one that may. It also names a user whose login the file has yet to hear of,
+// and then returns a credential of that newcomer's which the file does know.
+func (g *Guard) study(c state.Credential, req proto.Message) (found finding, newcomer *state.Credential) {
 	if !g.authOn.Load() {
-		return finding{}
+		return finding{}, nil
 	}
 	view := g.opts.Pin()
 	defer view.Release()
-	found := g.examine(view, c, req)
-	if found.suspect {
+	if found = g.examine(view, c, req); found.suspect {
 		if rights, err := auth.PermissionsOf(view, c); err == nil {
-			found.user, found.root = rights.Holder()
-			found.newcomer = view.Mark().Index < c.LoginIndex() && !g.examine(view, rights.Lasting, req).suspect
+			if found.user, found.root = rights.Holder(); view.Mark().Index < c.LoginIndex() {
+				newcomer = &rights.Lasting
+			}
 		}
 	}
-	return found
+	return found, newcomer
 }
 
 // studyRead clears a newcomer, whose read a peer would allow. One that claims a login past the replica's present is tried first.
-func (g *Guard) studyRead(c state.Credential, req proto.Message) finding {
-	found := g.study(c, req)
-	if found.newcomer {
-		found.suspect = c.LoginIndex() > g.opts.Index() && state.Denies(g.opts.Try(context.Background(), c, new(pb.MemberListRequest)))
+func (g *Guard) studyRead(ctx context.Context, c state.Credential, req proto.Message) finding {
+	found, newcomer := g.study(c, req)
+	if newcomer == nil {
+		return found
+	}
+	if known, _ := g.study(*newcomer, req); !known.suspect {
+		// A caller who leaves during the try has proved nothing.
+		found.suspect = c.LoginIndex() > g.opts.Index() && (state.Denies(g.opts.Try(ctx, c, new(pb.MemberListRequest))) || ctx.Err() != nil)
 	}
 	return found
 }
@@ -181,7 +184,7 @@ func (g *Guard) Start(t *Ticket, c state.Credential, command state.Command, w Wa
 
 // Admit returns once a write may go to the log, or with why it may not. Unless it fails, [Guard.End] must follow.
 func (g *Guard) Admit(ctx context.Context, t *Ticket, c state.Credential, req proto.Message) error {
-	found := g.study(c, req)
+	found, _ := g.study(c, req)
 	if found.suspect || g.mayLackRoom(req) || g.opts.Partial && g.denied.has(found.user) {
 		// Any other failure leaves the write to the log.
 		if err := g.opts.Try(ctx, c, req); g.noteFull(err) || state.Denies(err) {
@@ -229,11 +232,11 @@ func (g *Guard) noteFull(outcome error) bool {
 }
 
 // Read returns the refusal of a read that is over a rate limit.
-func (g *Guard) Read(c state.Credential, req proto.Message) error {
+func (g *Guard) Read(ctx context.Context, c state.Credential, req proto.Message) error {
 	if !g.minds(c, req) {
 		return nil
 	}
-	return g.countRead(g.studyRead(c, req), req)
+	return g.countRead(g.studyRead(ctx, c, req), req)
 }
 
 // QuickRead is Read for a caller that must not block. It reports false, and has done nothing, if the read needs that after all.

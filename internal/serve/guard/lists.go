@@ -27,7 +27,7 @@ const (
 // AdmitList returns once a read that may be long can begin, or with its refusal. It follows [Guard.Read].
 // Unless it fails, [Guard.EndList] must follow. The reply's memory comes from pool.
 func (g *Guard) AdmitList(ctx context.Context, t *Ticket, c state.Credential, req proto.Message, pool *memory.Pool) error {
-	found := g.studyRead(c, req)
+	found := g.studyRead(ctx, c, req)
 	if found.user == "" || found.suspect {
 		return nil
 	}

@@ -13,3 +13,6 @@
 **Test.** `TestReadLimitBindsALoginThatTheFileLacks`.
 
 **A failed try.** Without that read, the first read after each login at another replica passed.
+
+**Found later,** by a model-run review of the fix: that read went on after its caller had left, and a newcomer's writes were examined twice for nothing.
+It now ends with the call (`TestTheTryOfALoginThatTheFileLacksEndsWithItsCall`), and only reads get the second look.
