@@ -195,7 +195,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterAuthServer(registrar, logins)
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
 	s.registerLocks(registrar)
-	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s})
+	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s, lookouts: newLookouts()})
 }
 
 // gather has the requests of one burst share their batches.

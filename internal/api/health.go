@@ -19,7 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // Clients turn features on by these versions, so they name the etcd whose API
@@ -43,6 +42,7 @@ func isHealthCheck(r *pb.RangeRequest) bool {
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
 	*server
+	lookouts lookouts
 }
 
 func (h healthService) status(service string) *grpc_health_v1.HealthCheckResponse {
@@ -74,15 +74,14 @@ func (h healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream 
 	}
 	rpc.StreamOf(ctx).DropRequest(request)
 	return h.streams.serve(ctx, func() error {
-		for told := grpc_health_v1.HealthCheckResponse_UNKNOWN; ; {
-			if now := h.status(service); now.Status != told {
-				if err := stream.Send(now); err != nil {
-					return err
-				}
-				told = now.Status
+		look := func() servingStatus { return h.status(service).Status }
+		for now := look(); ; {
+			err := stream.Send(&grpc_health_v1.HealthCheckResponse{Status: now})
+			if err != nil {
+				return err
 			}
-			if !wait.Beat(ctx, healthPoll) {
-				return status.FromContextError(ctx.Err()).Err()
+			if now, err = h.lookouts.awaitChange(ctx, now, look); err != nil {
+				return status.FromContextError(err).Err()
 			}
 		}
 	})

@@ -18,3 +18,4 @@
 | [many-outside-watches-silence-all](many-outside-watches-silence-all.md) | Many watches outside a partial replica's prefixes silenced them all | fixed |
 | [outside-watch-ended-by-others-previous-values](outside-watch-ended-by-others-previous-values.md) | Another client's previous values ended a small watch at a partial replica | fixed |
 | [huge-revision-ends-an-outside-watch](huge-revision-ends-an-outside-watch.md) | A huge revision ended a watch outside a partial replica's prefixes | fixed |
+| [health-watchers-hold-up-writes](health-watchers-hold-up-writes.md) | Watchers of gRPC's health service held up writes | fixed |
