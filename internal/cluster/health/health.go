@@ -65,6 +65,7 @@ type Situation struct {
 type Judge struct {
 	Options
 	syncs    wait.Steps
+	marks    wait.Steps
 	lateAt   [delays]atomic.Pointer[time.Time]
 	findings atomic.Pointer[findings]
 	// troubled wakes the Monitor.
@@ -76,6 +77,7 @@ type Judge struct {
 
 	mu        sync.Mutex
 	meters    [parts]meter
+	logMeters struct{ syncs, marks meter } // the Log's is the worse of these
 	sickUntil time.Time
 	peers     []*record // in order of ID
 	donor     uint64
@@ -104,6 +106,12 @@ func New(o Options) *Judge {
 func (j *Judge) Syncing() (done func()) {
 	j.syncs.Begin()
 	return j.syncs.End
+}
+
+// Marking is Syncing for the log's mark, which is synced beside the next batch.
+func (j *Judge) Marking() (done func()) {
+	j.marks.Begin()
+	return j.marks.End
 }
 
 // NoteLate has this member report a delay for the next few seconds.
@@ -194,7 +202,9 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 }
 
 func (j *Judge) measure(work Work, elapsed, served time.Duration) {
-	j.meters[Log].look(j.syncs.Progress(), elapsed)
+	j.logMeters.syncs.look(j.syncs.Progress(), elapsed)
+	j.logMeters.marks.look(j.marks.Progress(), elapsed)
+	j.meters[Log] = worse(j.logMeters.syncs, j.logMeters.marks)
 	j.meters[Flusher].look(work.Flusher, elapsed)
 	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed}, served)
 }

@@ -34,6 +34,11 @@ func (m *meter) look(p wait.Progress, elapsed time.Duration) {
 	m.last = p
 }
 
+// worse returns the readings of a part that has two workers.
+func worse(a, b meter) meter {
+	return meter{stall: max(a.stall, b.stall), latest: max(a.latest, b.latest), longest: [2]time.Duration{a.usual(), b.usual()}}
+}
+
 // usual returns the longest of the recent steps that have finished.
 func (m *meter) usual() time.Duration { return max(m.longest[0], m.longest[1]) }
 

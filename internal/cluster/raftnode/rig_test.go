@@ -106,7 +106,10 @@ func (r *rig) await(done func() bool) {
 	}
 }
 
-func (r *rig) sync() { must(r.t, r.writer.sync()) }
+func (r *rig) sync() {
+	must(r.t, r.writer.sync())
+	must(r.t, r.writer.marker.mark())
+}
 
 // hear gives the node a message.
 func (r *rig) hear(kind raftpb.MessageType, from, term uint64, m *raftpb.Message) {

@@ -152,8 +152,8 @@ const (
 	consultInterval = time.Second
 )
 
-// For writer.go.
+// For marker.go.
 const (
-	// markDelay is the longest that a batch stays unmarked while the disk keeps up.
+	// markDelay is the longest that a batch with no write stays unmarked while the disk keeps up.
 	markDelay = 250 * time.Millisecond
 )

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/state"
 )
 
 func TestAVoterTellsItsPeersOfItsTimedWait(t *testing.T) {
@@ -23,7 +25,8 @@ func TestOneSyncIsEnoughOnlyWhereADiskMustBeProven(t *testing.T) {
 		arrange func(r *rig)
 		want    bool
 	}{
-		"plain writes": {func(*rig) {}, true},
+		"keep-alives":  {func(r *rig) { r.writer.append(renewalAfter(2).GetEntries(), nil) }, true},
+		"a write":      {func(r *rig) { r.writer.append(entriesAfter(2, 2, 2, 1, 2).GetEntries(), nil) }, false},
 		"a sole voter": {func(r *rig) { r.voters = r.voters[:1] }, false},
 		"a timed wait": {func(r *rig) { r.UnprovenWait = time.Minute }, false},
 		"a peer's timed wait, which ends the wait for all": {func(r *rig) { r.peers.record(3, report{TimedWait: true}) }, false},
@@ -49,4 +52,35 @@ func TestOneSyncIsEnoughOnlyWhereADiskMustBeProven(t *testing.T) {
 			}
 		})
 	}
+}
+
+// renewalAfter returns an append of keep-alives in term 2.
+func renewalAfter(index uint64) *raftpb.Message {
+	m := entriesAfter(index, 2, 2, 1, 1)
+	m.Entries[0].Data = state.KeepAlives(nil)
+	return m
+}
+
+// Promises: disk-5.
+func TestAWriteWaitsForItsMarkAndAKeepAliveOnlyForThoseBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.peers.record(2, report{})
+	r.peers.record(3, report{})
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 1, 1))
+	r.sync()
+	r.expectSent(2, raftpb.MsgAppResp, "term 2, index 2")
+	syncUnmarked := func(m *raftpb.Message) {
+		r.hear(raftpb.MsgApp, 2, 2, m)
+		must(t, r.writer.sync())
+	}
+
+	syncUnmarked(entriesAfter(2, 2, 2, 1, 1))
+	syncUnmarked(entriesAfter(3, 2, 2, 0, 1)) // the leader asks again
+	syncUnmarked(renewalAfter(3))
+	r.expectSent(2, raftpb.MsgAppResp)
+	must(t, r.writer.marker.mark())
+	r.expectSent(2, raftpb.MsgAppResp, "term 2, index 4")
+
+	syncUnmarked(renewalAfter(4))
+	r.expectSent(2, raftpb.MsgAppResp, "term 2, index 5")
 }

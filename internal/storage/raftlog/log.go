@@ -15,7 +15,7 @@
 //     conflicting suffix is replaced by a later batch that says so.
 //  4. Each segment can be the oldest: its first batch holds the whole hard
 //     state, the counter, the note, and the index and term that it follows.
-//  5. No lock is held across I/O, and neither reading nor syncing opens a file.
+//  5. No lock but Mark's is held across I/O, and neither reading nor syncing opens a file.
 package raftlog
 
 import (
@@ -38,7 +38,7 @@ import (
 const MaxNote = 4096
 
 // Log is a durable raft log. It is safe for concurrent use, except that the
-// syncs, Mark, Reset and Close must not overlap each other.
+// syncs, Reset and Close must not overlap each other, nor Close a Mark.
 type Log struct {
 	logger  *slog.Logger
 	metrics *metrics
@@ -46,6 +46,7 @@ type Log struct {
 	fail    func(error)
 	keeper  *keeper
 	writer  writer // belongs to the goroutine that calls Sync
+	marking marking
 
 	mu      sync.Mutex
 	trimmed uint64 // the index before the first entry

@@ -1,16 +1,19 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // ErrBroken reports a log that will never sync again. After a failed fsync the
@@ -24,14 +27,12 @@ const writeBytes = 512 << 10
 
 // writer is the end of the log on disk.
 type writer struct {
-	segment     *segment
-	end         int64  // of the last durable batch in segment
-	batch       uint64 // its number
-	state       state  // its state
-	markWritten uint64 // the last batch whose mark has been written
-	marked      uint64 // the last batch whose mark is known to be durable
-	soiled      bool   // a failed write may have left bytes after end
-	broken      error
+	segment *segment
+	end     int64  // of the last durable batch in segment
+	batch   uint64 // its number
+	state   state  // its state
+	soiled  bool   // a failed write may have left bytes after end
+	broken  error
 
 	// A spare was last asked for in this segment. Since then, or since Open, frames of this weight have been written.
 	orderedIn *segment
@@ -41,6 +42,22 @@ type writer struct {
 	buf        []byte
 	frames     []frame
 	compressor *compressor // nil before the upgrade
+}
+
+// marking is how far the mark has got. Mark shares it with the writer.
+type marking struct {
+	written atomic.Uint64 // the last batch whose mark has been written
+	failure atomic.Pointer[error]
+
+	mu      wait.Mutex // held through a sync, as its failure is reported only once
+	durable uint64     // the last batch whose mark is known to be durable
+}
+
+func (m *marking) err() error {
+	if failure := m.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 // batch is what has changed since the last Sync that succeeded.
@@ -67,8 +84,8 @@ func (l *Log) Sync() error {
 // next [Log.Mark], and the disk then loses the end of the log, Open takes that for a torn write.
 func (l *Log) SyncUnmarked() error {
 	w := &l.writer
-	if w.broken != nil {
-		return w.broken
+	if err := cmp.Or(w.broken, l.marking.err()); err != nil {
+		return err
 	}
 	b := l.takeBatch()
 	if len(b.entries) > 0 || b.state.term != w.state.term || b.state.vote != w.state.vote {
@@ -87,27 +104,29 @@ func (l *Log) SyncUnmarked() error {
 // power cut during its write. It must follow the batch's sync, or it might be saved alone.
 func (l *Log) writeMark() error {
 	w := &l.writer
-	if w.markWritten == w.batch {
+	if l.marking.written.Load() == w.batch {
 		return nil
 	}
 	if err := l.marks.set(stepMark, markSynced, w.batch); err != nil {
 		return w.failWrite(err)
 	}
-	w.markWritten = w.batch
+	l.marking.written.Store(w.batch)
 	return nil
 }
 
 // Mark makes the loss of any batch that has been synced so far count as damage. It writes no batch, and any error is final.
 func (l *Log) Mark() error {
-	w := &l.writer
-	if w.broken != nil || w.marked == w.markWritten {
-		return w.broken
+	m := &l.marking
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if written := m.written.Load(); m.err() == nil && m.durable != written {
+		if err := l.marks.file.Sync(stepMarkSync); err != nil {
+			m.failure.Store(new(brokenBy(err)))
+		} else {
+			m.durable = written
+		}
 	}
-	if err := l.marks.file.Sync(stepMarkSync); err != nil {
-		return w.fail(err)
-	}
-	w.marked = w.markWritten
-	return nil
+	return m.err()
 }
 
 // Reset durably drops every entry, so that the log follows (index, term). It
@@ -281,9 +300,11 @@ func (w *writer) failWrite(cause error) error {
 	return w.fail(cause)
 }
 
-// fail breaks the log. The cause is kept as text alone: an ENOSPC from fsync
-// must not look like the one that can be retried.
+// fail breaks the log.
 func (w *writer) fail(cause error) error {
-	w.broken = fmt.Errorf("%w: %s", ErrBroken, cause.Error())
+	w.broken = brokenBy(cause)
 	return w.broken
 }
+
+// brokenBy keeps the cause as text alone: an ENOSPC from fsync must not look like the one that can be retried.
+func brokenBy(cause error) error { return fmt.Errorf("%w: %s", ErrBroken, cause.Error()) }
