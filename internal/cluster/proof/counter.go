@@ -34,10 +34,13 @@ type Reading struct {
 // Exposes reports whether a log with this sync counter has gone back in time.
 func (r Reading) Exposes(log uint64) bool { return log < r.Value }
 
+// Unmatched is how far a log must be past a copy for that not to prove it.
+const Unmatched = 2
+
 // Proves reports whether a log with this sync counter is the latest. A crash can come between
 // one sync and its copy. A log that is further ahead has run without the copy, perhaps beyond where it is now.
 func (r Reading) Proves(log uint64) bool {
-	return r.Exact && (log == r.Value || log == r.Value+1)
+	return r.Exact && log >= r.Value && log < r.Value+Unmatched
 }
 
 // Memory is a Counter for replicas that share a process. Its zero value is empty.

@@ -27,12 +27,14 @@ type prover struct {
 	// spendOrder writes the counter of orderKey in each run, as a reboot may have taken it.
 	spendOrder sync.Once
 
-	// These two are used inside drive.
+	// These are used inside drive.
 
 	// confirmed is set once the node's term is known to be no older than any in which it helped to elect a leader.
 	confirmed bool
 	// askedTerm is the last term whose leader was asked for its voters.
 	askedTerm uint64
+	// trace is the counter that leaveTrace has asked for.
+	trace uint64
 
 	mu       sync.Mutex
 	recovery proof.Recovery
@@ -142,7 +144,9 @@ func (p *prover) follow(leader, term uint64) bool {
 				voters = n.voters
 			}
 		}
-		p.confirmed = p.recovery.Confirms(n.id, leader, term, voters)
+		if p.confirmed = p.recovery.Confirms(n.id, leader, term, voters); p.confirmed {
+			p.leaveTrace()
+		}
 	}
 	if !p.confirmed && p.askedTerm != term {
 		p.askedTerm = term
@@ -150,6 +154,14 @@ func (p *prover) follow(leader, term uint64) bool {
 	}
 	last := n.reporter.positionOf(n.Store.LastIndex())
 	return p.confirmed && p.recovery.CaughtUp(leader, term, last.Index, last.Term)
+}
+
+// leaveTrace gives the peers that have confirmed this run something to remember it by, even if nothing is written while they are there.
+// Another machine may have a counter that is level with the disk as it was, and would prove it after a revert.
+func (p *prover) leaveTrace() {
+	p.trace = p.node.Store.Log.Counter() + proof.Unmatched
+	p.node.Store.Log.Advance(p.trace)
+	p.node.writer.syncSoon()
 }
 
 // withholds reports whether a message would help a leader that this node may have helped to replace.

@@ -148,3 +148,19 @@ func TestAnUnprovenVoterHelpsOnlyAConfirmedLeaderAndIsProvenByAllOfItsLog(t *tes
 		t.Errorf("the counter is %+v", r.counter())
 	}
 }
+
+func TestAnIdleRunLeavesTheCounterOfAnotherMachineBehind(t *testing.T) {
+	r := startRig(t, false)
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	r.sync()
+	home := proof.Reading{Value: r.Store.Log.Counter(), Exact: true}
+	r.prover.hear(2, report{Term: 1})
+	if r.sync(); home.Proves(r.Store.Log.Counter()) {
+		t.Error("a counter from before this run still proves the disk")
+	}
+	r.drive(func() {
+		if r.reporter.sent.Counter != r.Store.Log.Counter() {
+			t.Error("the peers have not been told")
+		}
+	})
+}

@@ -96,11 +96,13 @@ func (rp *reporter) unheard() (set health.VoterSet) {
 	return set
 }
 
-// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new hash.
+// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new hash, or the trace of an unproven run.
 func (rp *reporter) announce() {
 	n := rp.node
 	age := time.Since(rp.sentAt)
-	if age < reportAtMostEvery && (rp.sent.NeedsLogAfter != 0 || n.transfer.needsLogAfter() == 0) && rp.sent.Ballot == *n.peers.ownHash.Load() {
+	urgent := rp.sent.NeedsLogAfter == 0 && n.transfer.needsLogAfter() != 0 || rp.sent.Ballot != *n.peers.ownHash.Load() ||
+		rp.sent.Counter < n.prover.trace && n.Store.Log.Counter() >= n.prover.trace
+	if age < reportAtMostEvery && !urgent {
 		return
 	}
 	if r := rp.report(); r != rp.sent || n.Health.PeerAdrift() || age > reportAtLeastEvery-n.HeartbeatInterval {

@@ -58,6 +58,7 @@ type Log struct {
 	tail    tail     // the newest entries, among them all past stable
 	newest  *segment // holds the last durable batch
 	state   state    // as appended, but with the durable counter
+	floor   uint64   // the least counter of the next batch
 	note    []byte
 	noted   bool          // the note has changed since a Sync took it
 	reset   bool          // a Reset is not durable yet
@@ -283,6 +284,13 @@ func (l *Log) Counter() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.state.counter
+}
+
+// Advance has the next Sync take the counter at least to a value, whatever that Sync carries.
+func (l *Log) Advance(to uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.floor = to
 }
 
 // SetNote sets a small value of the caller's, which the next Sync makes

@@ -155,6 +155,7 @@ func (l *Log) takeBatch() batch {
 		state:   l.state,
 		note:    l.note,
 	}
+	b.state.counter = max(b.state.counter, l.floor)
 	if l.noted {
 		b.flags |= flagNote
 	}
