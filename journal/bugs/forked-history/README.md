@@ -7,8 +7,10 @@
 | Entry | About | Status |
 |---|---|---|
 | [clone-with-memory-keeps-its-id](clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original | fixed |
+| [copy-displaces-its-original](copy-displaces-its-original.md) | A copy of a voter's volume displaced its original | fixed |
 | [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | fixed |
 | [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
+| [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | open in part |
 | [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
 | [paused-read-replica-answers-after-a-rollback](paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes | fixed |
 | [read-replica-answers-just-after-a-rollback](read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback | fixed |

@@ -60,5 +60,14 @@ With other voters it only reports the fork, as the strays of a false history gre
 - **A leader that is reverted with its memory** goes on in its epoch. That takes [a digest of the entries](entry-digests.md).
 - A member that has missed over 1,024 elections, and needs a file, cannot be compared. It keeps its disk and rejoins under a new ID.
 
+A model-run reading weighed these ways to narrow what is left. None was built.
+
+| Idea | Verdict |
+|---|---|
+| Voters with no counters wait for their listed read replicas | Their disks equal those after a plain reboot of all, which reboot-3 promises to go on. A dead read replica would stop it |
+| Voters stand off once a read replica shows lost writes | They have answered without those writes by then, and each side has writes that the other lacks. It would end further wrong answers, and give up fork-2. It is possible |
+| A sole voter with no counter waits, or takes no members, if its settings name peers | A cluster that grew from one names none. One that shrank to one would wait after each reboot, against reboot-3 |
+| The revision jumps to the clock when only unproven voters elect | It would mend the resumed watch, except where reverted counters vouch for the disks. It needs a new command ahead of the term's first write, and rules for a running job, an archive and a migration. It is left to try |
+
 **Tests.** `TestCompare` and `TestCompareAgreesWithTheEntries` (epoch), `TestJudge` and `TestNeverDoBothGiveWayOrTwoMajoritiesGoOn` (fork), `TestASecondLeaderInOneTermIsNotFollowed` (raftnode),
 `TestUndoneRevertStopsOnlyTheFalseHistory`, `TestTwoMajoritiesOfUnknownAgeStandOffUntilAnOperatorChooses` and `TestWatchersOfAReadReplicaMissNothingInSilenceAfterARollback` (lab/scenarios).
