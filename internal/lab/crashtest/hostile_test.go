@@ -66,7 +66,10 @@ func TestFullDisk(t *testing.T) {
 				r.serve()
 				r.victim = r.leader()
 				member := r.memberOnDisk()
-				r.set(plan)
+				// A disk that filled between a batch and its mark might be given no further batch.
+				filling := plan
+				filling.Rules = append([]fault.Rule{{Step: "log.mark", Action: fault.Slow}}, plan.Rules...)
+				r.set(filling)
 				r.awaitFired(step)
 				if voters > 1 {
 					r.write(r.other(r.victim), 2*trimEvery, valueBytes)

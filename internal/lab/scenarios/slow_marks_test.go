@@ -13,7 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
-// The TTL is longer than three syncs, but a keep-alive waits for two batches of two syncs each.
+// The TTL is longer than three syncs, but a keep-alive can wait for two batches and for the mark of a write.
 func TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease(t *testing.T) {
 	const ttl, delay = 8, 2300 * time.Millisecond
 	s := layOut(t, cluster.Options{
