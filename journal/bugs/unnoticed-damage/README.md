@@ -10,4 +10,4 @@
 | [log-damage-that-only-a-feed-meets](log-damage-that-only-a-feed-meets.md) | Damage in the log went unreported if only a read replica met it | fixed |
 | [log-without-marks-forgets-writes](log-without-marks-forgets-writes.md) | A log without its `marks` passed for whole | fixed |
 | [scrub-never-reads-the-disk](scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file | fixed |
-| [unmarked-batch-is-lost-unnoticed](unmarked-batch-is-lost-unnoticed.md) | A disk could lose the last 250 ms of acknowledged writes unnoticed | open |
+| [unmarked-batch-is-lost-unnoticed](unmarked-batch-is-lost-unnoticed.md) | A disk could lose the last 250 ms of acknowledged writes unnoticed | fixed |

@@ -1,6 +1,6 @@
 # A disk could lose the last 250 ms of acknowledged writes unnoticed
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model-run reading of the promises' history. disk-5 had been narrowed to allow it.
 
@@ -13,6 +13,20 @@ Several such disks, or one and `swapline resume`, would lose the write. 9055fe2 
 But it lost leases, since a keep-alive then waits for up to four syncs. With syncs of 850 ms, clients gave up 6 of 9 leases of 5 s, where f7ed10af kept all.
 Side by side, `TestManyShortLeasesOutlastAJobOnAStarvedLeader` failed 5 of 12 runs with it, and 1 of 12 without.
 
-**Left to try.** Sync a batch's mark on a goroutine of its own, beside the next batch. Or let a batch of only keep-alives and steps go unmarked.
+**Fix.** A goroutine of its own syncs the mark beside the next batch, and only the acknowledgement waits for it (`raftnode/marker.go`). A hung mark counts as a stalled log.
+A batch with only keep-alives, extensions of tokens and steps before a job's last holds no write. It is acknowledged at once and marked within 250 ms, where the rule on proving a disk covers its loss.
 
-**Test.** `TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside` is expected to fail.
+**Cost.** A write waits for two syncs again, which was not measured anew. A keep-alive behind a write waits for up to three, as it could before.
+
+| Runs on a shared machine | Before | After |
+|---|---|---|
+| `TestManyShortLeasesOutlastAJobOnAStarvedLeader` fails, alone on three cores | 2 of 11 | 2 of 11 |
+| The same, with both builds on those cores at once | 5 of 6 | 4 of 6 |
+| Leases of 5 s given up with syncs of 850 ms | | 0 of 9, twice |
+
+**Wrong turns.** Marking every batch at once failed that test in 2 of 6 runs, against 0 of 6. The later runs suggest that this was chance.
+A `sync.Mutex` around the mark's sync stopped the simulator's clock. `TestFullDisk` waited in vain if the disk filled between a batch and its mark: 4 of 10 runs on full cores, against 0 of 40 before. It now lets that mark through, and passed 45 of 45.
+
+**Left.** `TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease` still lost a lease in 4 of 8 runs. A keep-alive is applied after the writes before it, so it cannot pass their mark.
+
+**Tests.** `TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside` (lab/crashtest), `TestAWriteWaitsForItsMarkAndAKeepAliveOnlyForThoseBeforeIt` (raftnode).

@@ -15,7 +15,7 @@ The storage file, the raft log and the disk that they share.
 | [believing-damage](believing-damage.md) | Lost writes, failed syncs and I/O errors: checking a file before it is used, and a scrub that adds up | replaced in part |
 | [raft-log](raft-log.md) | Why the log is our own, cheap syncs, and telling a torn tail from damage | current |
 | [reusing-the-log](reusing-the-log.md) | Log files that are used again, `O_DIRECT`, and a start from summaries | current |
-| [one-sync](one-sync.md) | Why one sync for a batch loses no write, what paces batches, and raft's lock | current |
+| [one-sync](one-sync.md) | Why one sync for a batch loses no write, what paces batches, and raft's lock | replaced in part |
 | [sharing-the-disk](sharing-the-disk.md) | What syncs wait for in a swap; packed frames, and large writes that keep the queue short | current |
 | [bytes-for-a-write](bytes-for-a-write.md) | What bounds 60,000 writes a second through a swap, and peak puts; a wider window for catching up | current |
 | [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth | current |

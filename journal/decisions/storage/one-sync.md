@@ -1,6 +1,6 @@
 # One sync for a batch
 
-**Status:** current.
+**Status:** the single sync is [now only for batches with no write](../../bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md). The rest is current.
 
 ## The problem
 
@@ -42,7 +42,7 @@ Both syncs come first wherever step 5 fails, or might (`mayMarkLater`):
 **The price.** Two voters whose disks both lose synced data from the last 250 ms before a power cut are no longer exposed by their own logs. Nor is one, if an operator then runs `swapline resume`.
 A disk that ignores flushes is the likely common cause, and it could always lose the mark together with the batch.
 
-`TestWriteSurvivesTheLossOfAnUnmarkedBatch` plays step 3 on three real voters. With `proof.Suffices` reduced to a plain majority, it loses the write.
+`TestWriteSurvivesTheLossOfAnUnmarkedBatch` played step 3 on three real voters. With `proof.Suffices` reduced to a plain majority, it lost the write.
 
 ## Pacing
 
