@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -9,10 +10,37 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
+
+// Promises: lock-1, lock-2.
+func TestBelowVersion5ACampaignThatArrivesLateLeavesTheKeyOfAGoElection(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
+	n, client := h.Node(0), h.client(h.Node(0))
+	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
+	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
+	retry, won := concurrency.NewElection(session, "e"), make(chan error, 1)
+	go func() { won <- retry.Campaign(h.ctx, "") }()
+	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	late, leave := context.WithCancel(h.ctx)
+	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(session.Lease())}
+	go func() { _, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(late, request) }()
+	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
+	leave()
+	withdrawn, cancel := context.WithTimeout(h.ctx, 30*time.Second)
+	defer cancel()
+	<-client.Watch(withdrawn, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
+	h.expect("resign", first.Resign(h.ctx), nil)
+	var fault error
+	if h.expect("win", <-won, nil); must(client.Get(h.ctx, retry.Key())).Count == 0 {
+		fault = errors.New("it leads without a key, so the next campaign wins too")
+	}
+	knownbug.Fails(t, fault)
+}
 
 func TestBelowVersion5AWaiterThatLeftBeforeItsTurnHoldsNothing(t *testing.T) {
 	d := startDeparture(t, holdFourth)

@@ -27,7 +27,7 @@
 | [retried-campaign-loses-its-key](retried-campaign-loses-its-key.md) | A Campaign call that had ended deleted the key of its retry | fixed from version 5 |
 | [retried-lock-waiter-keeps-its-key](retried-lock-waiter-keeps-its-key.md) | A waiter that asked again and then gave up kept its key | fixed |
 | [dark-endpoint-costs-leases](dark-endpoint-costs-leases.md) | A dark endpoint costs a Go client with no pings its leases | open |
-| [withdrawal-gives-go-election-two-leaders](withdrawal-gives-go-election-two-leaders.md) | A Campaign call that had ended deletes the key of a waiting Go Election | fixed |
+| [withdrawal-gives-go-election-two-leaders](withdrawal-gives-go-election-two-leaders.md) | A Campaign call that had ended deletes the key of a waiting Go Election | fixed from version 5 |
 | [restart-silences-watches-behind-grpc-proxy](restart-silences-watches-behind-grpc-proxy.md) | A restart silenced watches behind etcd's grpc-proxy once their token had expired | fixed |
 | [proxy-behind-nginx-still-silenced](proxy-behind-nginx-still-silenced.md) | With nginx between etcd's grpc-proxy and the cluster, a new password still silenced other users' watches | fixed |
 | [node-watch-silent-after-proxy-refusal](node-watch-silent-after-proxy-refusal.md) | Behind etcd's grpc-proxy, a Node client's ended watch silenced all later watches of its key | fixed |
@@ -38,4 +38,4 @@
 | [campaign-from-before-version-5](campaign-from-before-version-5.md) | A Campaign call from before version 5 gave two leaders after it | fixed |
 | [late-campaign-fails-its-retry](late-campaign-fails-its-retry.md) | A Campaign call that arrived after its retry made that fail | fixed |
 | [nodes-lock-call-is-not-withdrawn](nodes-lock-call-is-not-withdrawn.md) | A Lock call from Node whose write timed out held the lock | fixed |
-| [ended-call-fails-go-mutex](ended-call-fails-go-mutex.md) | Below version 5, a call that had ended failed a waiting Go Mutex | fixed |
+| [ended-call-fails-go-mutex](ended-call-fails-go-mutex.md) | Below version 5, a call that had ended failed a waiting Go Mutex | open in part |

@@ -1,6 +1,6 @@
 # Below version 5, a call that had ended failed a waiting Go Mutex
 
-**Status:** fixed.
+**Status:** open in part.
 
 **Found by** a model-run test of locks in a migration, and at version 4.
 
@@ -9,5 +9,7 @@
 **Cause.** The withdrawal could not see that the Mutex had taken the key over.
 
 **Fix and cost.** Its takeover writes the key, [as the Election's does](withdrawal-gives-go-election-two-leaders.md).
+
+**Left.** The finder's load still failed 2 Mutexes in 2,228 calls. By reading, the ended call's put came after the Mutex's transaction.
 
 **Test.** `TestBelowVersion5ALockCallThatEndsLeavesTheKeyOfAWaitingMutex`.

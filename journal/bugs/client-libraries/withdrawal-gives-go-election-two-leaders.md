@@ -1,6 +1,6 @@
 # A Campaign call that had ended deletes the key of a waiting Go Election
 
-**Status:** fixed.
+**Status:** fixed from cluster version 5. Open in part below it, and before a migration's cut.
 
 **Found by** a model-run test of the clients.
 
@@ -18,5 +18,8 @@ An Election that reaches etcd itself, or a replica of an earlier release, fares 
 **Cost.** A new command, and about 30 bytes in the file for each such key. A key that a library has created or taken over is no longer deleted when a service call with its lease ends.
 Below version 5 and before a migration's cut, any program that repeats exactly the Election's transaction on its own key `NAME/LEASE` makes a revision, and watchers hear the same value again.
 That put was first turned down for this reason, but two leaders are worse.
+
+**Left.** A call whose put arrives after the Election's transaction still withdraws the key: `TestBelowVersion5ACampaignThatArrivesLateLeavesTheKeyOfAGoElection` is expected to fail.
+Letting only the call that created a key withdraw it would close that, but a waiter that asks again and then gives up would keep its key. It has not been tried.
 
 **Tests.** `TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection`, `TestAWithdrawalDeletesOnlyAKeyThatNobodyReliesOn`, `TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection`.
