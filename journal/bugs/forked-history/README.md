@@ -33,3 +33,4 @@
 | [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
 | [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |
+| [sound-disk-misses-too-many-elections](sound-disk-misses-too-many-elections.md) | A member that has missed 1,024 elections gives up a sound disk | open |
