@@ -18,12 +18,12 @@ The two volumes are the same in both runs. The first must go on and the second m
 | Make `lock` a link, whose target the release creates | It would not start once a reboot had taken the target's directory |
 | **Make `member` a link to a link** | Chosen. The release looks there for etcd's files, and ignores any error |
 
-**Fix.** At version 3, `member` in the data directory leads to a dangling link in the runtime directory, whose time of access is zero. A look through it sets that time. The counter proves the disk only while it is zero.
+**Fix.** At version 3, `member` in the data directory leads to a dangling link in `/dev/shm`, whose time of access is zero. A look through it sets that time. The counter proves the disk only while it is zero.
 This build does not look through it, tries the link out when it makes it, and removes it at version 4.
 
-**Cost.** At version 3 a restart still counts as a reboot where no runtime directory notes reads, or if another program has followed the link since shortly before the stop. `--counter-dir` proves nothing after a reboot.
+**Cost.** At version 3 a restart still counts as a reboot where `/dev/shm` notes no reads or is emptied, as by a plain container's restart, or if another program has followed the link since shortly before the stop. `--counter-dir` proves nothing after a reboot.
 
-**Left.** 9055fe2 leaves no trace from a container that has a `/run` of its own. If the former container is then started again on the reverted volume, that is a run on another machine.
+**A first version lost a write,** as a model-run test of it found. It had the link in `/run`, which is read-only under the systemd unit of 9055fe2, and the kernel notes no read through such a mount. A container's own `/run` hid the release too.
 
 **Tests.** `TestAnyThreeOfFiveKilledVotersResumeWhileTheThirdVersionIsHeld`, `TestUpgradedVoterThatMissedAMoveFindsAnOldBuild` and `TestVoterThatMissedARemovalResumesWithAnOldBuild` (lab/scenarios), which run no `swapline resume`. `TestOnlyAnOldReleaseTripsTheGuard` (proof/counterfile).
 The picture in `TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite` includes the link.

@@ -31,9 +31,8 @@ type Counter struct {
 	places []*place
 	// nowhere says why there are no places.
 	nowhere error
-	// defaultDirs are the directories that a start may choose by itself. Among them is runtimeDir, if there is one.
+	// defaultDirs are the directories that a start may choose by itself.
 	defaultDirs []string
-	runtimeDir  string
 	// These are set by NoteVolume. The replica's files that are not counters are named after replica.
 	dataDir, replica, formerVolume string
 
@@ -50,7 +49,7 @@ func Open(dir, logDir string) (*Counter, error) {
 }
 
 func (m machine) open(dir, logDir string) (*Counter, error) {
-	c := &Counter{boot: m.boot, defaultDirs: m.dirs(), runtimeDir: ownDir(m.runtimeDir)}
+	c := &Counter{boot: m.boot, defaultDirs: m.dirs()}
 	if dir == "" {
 		c.places, c.nowhere = m.defaultPlaces(logDir)
 		return c, nil

@@ -10,7 +10,6 @@ package counterfile
 import (
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -37,49 +36,45 @@ type guard struct {
 // Guarded implements proof.Counter.
 func (c *Counter) Guarded(key proof.Key) bool {
 	wire := datadir.Tripwire(c.dataDir)
-	return slices.Contains(c.tripwires(key), wire) && checkOwn(filepath.Dir(wire)) == nil && armed(wire)
+	return wire == tripwire(key) && checkOwn(filepath.Dir(wire)) == nil && armed(wire)
 }
 
-// tripwires returns where a key's tripwire may be. The settings of the third release name no second device, so it may not see one.
-func (c *Counter) tripwires(key proof.Key) (paths []string) {
-	for _, dir := range c.defaultDirs {
-		if isRuntime := dir == c.runtimeDir; isRuntime || !sameVolume(dir, c.dataDir) {
-			paths = append(paths, filepath.Join(dir, fileName(key, datadir.TripwireSuffix)))
-		}
-	}
-	return paths
+// tripwireParent is not the counter's place, since a read leaves no trace through a read-only mount, as /run is under the
+// third release's systemd unit. A container has one of its own, but that is empty after each restart.
+const tripwireParent = "/dev/shm"
+
+func tripwire(key proof.Key) string {
+	return filepath.Join(ownDir(tripwireParent), fileName(key, datadir.TripwireSuffix))
 }
 
 func (c *Counter) renewGuard() {
 	if c.dataDir == "" || c.guard.needed && c.Guarded(c.guard.key) {
 		return
 	}
-	link, wires := filepath.Join(c.dataDir, datadir.EtcdName), c.tripwires(c.guard.key)
+	link, wire := filepath.Join(c.dataDir, datadir.EtcdName), tripwire(c.guard.key)
 	if old := datadir.Tripwire(c.dataDir); old != "" {
-		if _ = os.Remove(link); slices.Contains(wires, old) { // neither does harm if it stays
+		if _ = os.Remove(link); old == wire { // neither does harm if it stays
 			_ = os.Remove(old)
 		}
 	}
-	for _, wire := range wires {
-		if !c.guard.needed || lay(link, wire) {
-			return
-		}
+	if c.guard.needed {
+		lay(link, wire)
 	}
 }
 
 // lay makes a tripwire, and tries it out, since a file system need not note reads.
-func lay(link, wire string) bool {
+func lay(link, wire string) {
 	if claim(filepath.Dir(wire)) != nil {
-		return false
+		return
 	}
+	sweep(filepath.Dir(wire), wire)
 	_ = os.Symlink("nowhere", wire) // it may be there, and arm fails if it is not
 	if arm(wire) {
 		if _, _ = os.Stat(wire); !armed(wire) && arm(wire) && os.Symlink(wire, link) == nil {
-			return true
+			return
 		}
 	}
 	_ = os.Remove(wire)
-	return false
 }
 
 // arm sets a tripwire's time of access to zero, and reports whether it could.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/cluster/proof"
@@ -12,7 +13,8 @@ import (
 )
 
 func TestOnlyAnOldReleaseTripsTheGuard(t *testing.T) {
-	m, dataDir := machine{runtimeDir: t.TempDir(), shared: [][]string{{"/dev/shm"}}}, t.TempDir()
+	m, dataDir := machine{runtimeDir: t.TempDir()}, t.TempDir()
+	key := proof.Key{Cluster: 1, Member: datadir.NewID()}
 	restart := func(after string, want bool) *Counter {
 		t.Helper()
 		c := open(t, m, "")
@@ -27,6 +29,9 @@ func TestOnlyAnOldReleaseTripsTheGuard(t *testing.T) {
 	}
 	restart("no run", false).Guard(key, true)
 	restart("a restart", true).Guard(key, true)
+	if wire := datadir.Tripwire(dataDir); !strings.HasPrefix(wire, "/dev/shm/") {
+		t.Errorf("%s is read-only or hidden under the old release's systemd unit", wire)
+	}
 
 	if _, err := os.Lstat(filepath.Join(dataDir, "member", "wal")); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("an old release's look for etcd's files gives %v", err)
