@@ -4,7 +4,10 @@ package join
 // A peer URL gives up the replica that has it. A name gives up one replica at most.
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/state"
@@ -42,15 +45,16 @@ func (s situation) named(words ...string) bool {
 // leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
 func (s situation) leftOut() (missing []string) {
 	members := s.listed().Members
-	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(members) == 1 {
+	started := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Name == "" })
+	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(started) == 1 { // nobody joins a sole member without its knowing
 		return nil
 	}
 	urls, shared := s.foundersURLs(), s.sharedNames()
 	for _, m := range members {
 		_, listed := s.founders()[m.Name]
 		givenUp := s.named(m.PeerURLs...) || s.named(m.Name) && shared[m.Name] == nil
-		if hasServed := m.Name != ""; hasServed && !listed && !peer.Overlap(m.PeerURLs, urls) && !givenUp {
-			missing = append(missing, m.Name)
+		if !listed && !peer.Overlap(m.PeerURLs, urls) && !givenUp {
+			missing = append(missing, cmp.Or(m.Name, strings.Join(m.PeerURLs, ","))) // it may have started since
 		}
 	}
 	slices.Sort(missing)
@@ -73,10 +77,18 @@ func (s situation) silent() (readers []state.ReadReplica) {
 			readers = append(readers, state.ReadReplica{URL: url})
 		}
 	}
-	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool {
-		_, heard := s.claims[r.URL]
-		return heard
-	})
+	for _, url := range slices.Sorted(maps.Keys(s.claims)) {
+		if !s.heard(url) && !slices.ContainsFunc(readers, func(r state.ReadReplica) bool { return r.URL == url }) {
+			readers = append(readers, state.ReadReplica{Name: url, URL: url}) // it has called, and no disk has its name
+		}
+	}
+	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool { return s.heard(r.URL) })
+}
+
+// heard reports whether the replica at a URL has shown if it is ahead of this disk.
+func (s situation) heard(url string) bool {
+	c, claimed := s.claims[url]
+	return claimed && (!c.Incomplete || c.Last.Index > s.disk.Seed.Contents.Index)
 }
 
 // awaitedFounders names those that are at a URL in --wait-for, and so must show the disk that was there.

@@ -92,3 +92,35 @@ func TestBlankFounderIsNotTheReplicaInWaitFor(t *testing.T) {
 		}
 	}
 }
+
+// Promises: restore-3.
+func TestWhoHasNotShownAllThatItMayHaveIsAwaited(t *testing.T) {
+	unstarted := func(s *situation) {
+		s.file.members = append(s.file.members, state.Member{PeerURLs: []string{urlOf("d")}})
+	}
+	alone := func(s *situation) { s.file.members = s.file.members[:1] }
+	damaged := func(index uint64) trait {
+		return both(claimed(7, index, 4), func(s *situation) {
+			claim := s.claims[urlOf("r")]
+			claim.Incomplete = true
+			s.claims[urlOf("r")] = claim
+		})
+	}
+	without := func(word string) trait { return told(datadir.Absentees{GiveUp: []string{word}}) }
+	for name, row := range map[string]struct {
+		disk trait
+		want string
+	}{
+		"a member had yet to start":     {unstarted, urlOf("d")},
+		"that one is given up":          {both(unstarted, without(urlOf("d"))), "<nil>"},
+		"only this disk could admit it": {both(alone, unstarted), "<nil>"},
+		"a read replica's log is bad":   {both(hasReader, damaged(8)), "cannot be read to its end"},
+		"it is not listed":              {damaged(8), "cannot be read to its end"},
+		"it is given up":                {both(hasReader, damaged(8), without("r")), "<nil>"},
+		"it is ahead even so":           {both(hasReader, damaged(10)), "has entries that"},
+	} {
+		if got := decide(among(both(accepted(9), row.disk), acceptedEmpty, acceptedEmpty)); !strings.Contains(fmt.Sprint(got.why), row.want) {
+			t.Errorf("%s: got %s (%v), want %s", name, got.step, got.why, row.want)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type Claim struct {
 	History  epoch.History `json:",omitzero"`
 	// Unapplied counts the entries that only its log has.
 	Unapplied uint64 `json:",omitempty"`
+	// Incomplete is set if its disk is damaged, and may have had more than History.
+	Incomplete bool `json:",omitempty"`
 	// Member is its name, if it is an accepted member and no read replica.
 	Member string `json:",omitempty"`
 	// Listing is there only in the answer to a request for it.

@@ -140,6 +140,9 @@ func (s situation) nodeStatus() NodeStatus {
 		} else if isAmong(unheard[0].URL, s.foundersURLs()) {
 			own.FirstUnheard += ", whose disk the founder at that address has not shown"
 		}
+		if s.claims[unheard[0].URL].Incomplete {
+			own.FirstUnheard += ", which answers that its disk cannot be read to its end"
+		}
 	}
 	return own
 }

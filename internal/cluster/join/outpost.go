@@ -174,11 +174,12 @@ func (o *Outpost) ownClaim() Claim {
 func (o *Outpost) claimSetAside(blank Claim) Claim {
 	disk, ok := o.store.Dir.SetAsideWithData()
 	if !ok {
+		_, blank.Incomplete = o.store.Dir.SetAsideReach(blank.Cluster) // its storage file may be damaged
 		return blank
 	}
 	cluster, history, _ := disk.History() // as far as it can be read
 	_, mark, _ := disk.Origin()
-	blank.Cluster = cluster
+	blank.Cluster, blank.Incomplete = cluster, !disk.EndsAt(history.Last)
 	return blank.of(history, mark)
 }
 

@@ -241,3 +241,25 @@ func TestAcceptKeepsAWriteOfASilentMemberThatNobodyKnowsOf(t *testing.T) {
 	s.runWith(foundersFlag(voters...), voters...)
 	knownbug.Fails(t, s.lossOf(voters[2], "saved", "yes"))
 }
+
+// Promises: restore-3.
+func TestFoundersDoNotTakeADamagedReadReplicaForOneThatIsBehind(t *testing.T) {
+	s := start(t, 3)
+	voters, reader := s.Voters(), s.addOutpost()
+	s.converged(s.Nodes()...)
+	reader.Kill()
+	s.put(voters[0], "early", "yes")
+	s.must(voters[0].Terminate(s.within(patience)))
+	s.stopWithWritesOnlyInItsLog(reader, voters[1], "late", "in a frame after the bad one")
+	for _, path := range s.segments(reader) {
+		s.editInPlace(path, func(content []byte) { copy(content, bytes.ReplaceAll(content, []byte("early"), []byte("EARLY"))) })
+	}
+	s.wipe(voters[1:]...)
+	s.acceptEach(voters)
+	s.run(s.Nodes()...)
+	s.awaitLogNotService(voters[0], "cannot be read to its end")
+
+	s.acceptEach(voters, "--give-up", reader.Name)
+	s.run(voters...)
+	s.expect("early", "yes", s.Nodes()...)
+}

@@ -1,5 +1,7 @@
 package datadir
 
+import "github.com/swapline/swapline/internal/storage/raftlog"
+
 // SetAsideWithData returns the last disk that a read replica has set aside with a storage file
 // of the whole store, unless its cluster has rejected that state.
 func (d *Dir) SetAsideWithData() (_ Disk, ok bool) {
@@ -14,7 +16,7 @@ func (d *Dir) SetAsideWithData() (_ Disk, ok bool) {
 }
 
 // SetAsideReach reports whether a disk that was set aside may have data which its cluster has not rejected.
-// It also returns the last index that such a disk of this cluster can be read up to.
+// It also returns the last index that such a disk of this cluster is known to have had.
 func (d *Dir) SetAsideReach(cluster uint64) (last uint64, mayHaveData bool) {
 	for _, disk := range []Disk{d.doubtedAgain(), d.Doubted()} {
 		if id, _ := disk.Identity(); id.Keep { // it may be missing or damaged
@@ -22,7 +24,8 @@ func (d *Dir) SetAsideReach(cluster uint64) (last uint64, mayHaveData bool) {
 		}
 		of, history, err := disk.History()
 		if mayHaveData = mayHaveData || err != nil || history.Last > 0; of == cluster {
-			last = max(last, history.Last)
+			end, _ := raftlog.End(disk.Log()) // entries may follow a bad one
+			last = max(last, history.Last, end)
 		}
 	}
 	return last, mayHaveData

@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a model-run review, as a lead.
+**Found by** a model-run review, as a lead, and then on real processes by a model-run test of the operator's tools.
 
 **How it showed.** In a test's archive, a role was added after the last revision, and arrived later than the time in its file's name. That happens when the replica gets entries over 3 s after it was last known to be current.
 The refusal offered only the revision, and did not say that this leaves anything out.

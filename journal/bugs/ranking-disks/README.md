@@ -37,3 +37,6 @@
 | [unlisted-read-replica-hides-its-doubted-disk](unlisted-read-replica-hides-its-doubted-disk.md) | An unlisted read replica did not tell of a disk that it had set aside | fixed |
 | [wait-for-takes-any-founder](wait-for-takes-any-founder.md) | `--wait-for` took any founder at that URL for the replica | fixed |
 | [reverted-voter-forgets-its-standby](reverted-voter-forgets-its-standby.md) | A reverted voter served beside its promoted standby | fixed |
+| [accept-skips-an-unstarted-member](accept-skips-an-unstarted-member.md) | `accept` went on without a listed member that had no name yet | fixed |
+| [damaged-read-replica-passes-for-behind](damaged-read-replica-passes-for-behind.md) | A read replica with a damaged log passed for one that was behind | fixed |
+| [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranks forked disks by length after a compaction | open |
