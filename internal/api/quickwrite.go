@@ -22,6 +22,7 @@ func (s *server) takeSimpleWrites(registrar *rpc.Server) {
 		pb.KV_DeleteRange_FullMethodName: state.SimpleDeletion,
 		pb.KV_Txn_FullMethodName:         state.SimpleTxn,
 	} {
+		registrar.Writes(method)
 		registrar.InlineCalls(method, func(call *rpc.Stream, encoded []byte) bool {
 			if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() || !s.limits.AdmitSimple(len(encoded)) {
 				return false

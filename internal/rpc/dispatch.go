@@ -29,6 +29,7 @@ type method struct {
 	isKeyRead func(request []byte) bool
 	screen    func(request []byte) error
 	refusal   error
+	writes    bool
 	stats     *methodStats
 }
 
@@ -117,6 +118,10 @@ func (s *Server) KeyReads(fullMethod string, is func(request []byte) bool) {
 
 // RefuseWith replaces Options.Refusal for a registered unary method.
 func (s *Server) RefuseWith(fullMethod string, err error) { s.unaryMethod(fullMethod).refusal = err }
+
+// Writes marks a registered unary method whose calls clients do not repeat. A connection that is short of memory refuses
+// those with a status. It resets the others, which clients report as Unavailable: that does not say that a call had no effect.
+func (s *Server) Writes(fullMethod string) { s.unaryMethod(fullMethod).writes = true }
 
 // Renewals puts a registered streaming method in the class [admit.Renewal].
 func (s *Server) Renewals(fullMethod string) { s.methods[fullMethod].class = admit.Renewal }

@@ -25,9 +25,8 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		c.writeReset(block.stream, http2.ErrCodeProtocol)
 		return
 	}
-	// Clients report a reset as Unavailable, which does not say that a write had no effect. So a unary call gets a status.
 	short := !c.affords(0)
-	if c.streams.count >= maxConnStreams || short && (!md.grpc || !c.server.isUnary(r.path)) {
+	if c.streams.count >= maxConnStreams || short && (!md.grpc || !c.server.isWrite(r.path)) {
 		c.server.metrics.shed.Inc()
 		c.writeReset(block.stream, http2.ErrCodeRefusedStream)
 		return
@@ -57,9 +56,9 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	s.startIfStreaming()
 }
 
-func (s *Server) isUnary(fullMethod string) bool {
+func (s *Server) isWrite(fullMethod string) bool {
 	m := s.methods[fullMethod]
-	return m != nil && m.unary != nil
+	return m != nil && m.writes
 }
 
 func (c *conn) newStream(id uint32, md *metadataSet, now time.Time) *Stream {

@@ -72,9 +72,17 @@ func TestAStreamWithNoRoomToDecodeARequestEndsAsUnavailable(t *testing.T) {
 
 // Promises: trouble-3.
 func TestACallOnAConnectionThatHasSpentItsShareIsRefusedWithAStatus(t *testing.T) {
+	wantCode(t, callAfterTheShareIsSpent(t, func(s *Server) { s.Writes(unaryPath) }), codes.ResourceExhausted)
+}
+
+func TestAReadOnAConnectionThatHasSpentItsShareCanBeRepeated(t *testing.T) {
+	wantCode(t, callAfterTheShareIsSpent(t, nil), codes.Unavailable)
+}
+
+func callAfterTheShareIsSpent(t *testing.T, prepare func(*Server)) error {
 	const poolBytes = 8 << 20
 	spent := make(chan struct{})
-	f := start(t, setup{Options: Options{Memory: memory.NewPool(poolBytes)}, service: service{
+	f := start(t, setup{prepare: prepare, Options: Options{Memory: memory.NewPool(poolBytes)}, service: service{
 		unary: func(ctx context.Context, _ *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
 			account := StreamOf(ctx).Claim().Account()
 			account.Add(poolBytes)
@@ -88,5 +96,5 @@ func TestACallOnAConnectionThatHasSpentItsShareIsRefusedWithAStatus(t *testing.T
 	go func() { _, _ = client.UnaryCall(t.Context(), asking(0)) }()
 	<-spent
 	_, err := client.UnaryCall(t.Context(), asking(0))
-	wantCode(t, err, codes.ResourceExhausted)
+	return err
 }

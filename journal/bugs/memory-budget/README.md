@@ -34,3 +34,4 @@
 | [replies-in-a-moving-line-are-dropped](replies-in-a-moving-line-are-dropped.md) | Replies to a flood of writes were dropped though their line was moving | fixed |
 | [lists-of-a-partial-file-are-not-charged](lists-of-a-partial-file-are-not-charged.md) | The list of a partial file's changes was outside the budget, and files passed their limit | fixed |
 | [limit-changes-the-order-of-ties](limit-changes-the-order-of-ties.md) | A limit changes the order of ties in a long sorted range | open |
+| [small-read-refused-beside-large-puts](small-read-refused-beside-large-puts.md) | A small read failed beside its client's large puts | fixed |
