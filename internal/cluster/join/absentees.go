@@ -99,7 +99,10 @@ func (s situation) awaitedFounders() []string {
 }
 
 func (s situation) moved() bool {
-	here := func(m state.Member) bool { return peer.Overlap(m.PeerURLs, s.PeerURLs) }
+	renamed := !slices.ContainsFunc(s.file.members, func(m state.Member) bool { return m.Name == s.Name })
+	here := func(m state.Member) bool {
+		return (renamed || m.Name == s.Name) && peer.Overlap(m.PeerURLs, s.PeerURLs)
+	}
 	return len(s.file.members) > 0 && !s.disk.Converted.Own && !slices.ContainsFunc(s.file.members, here)
 }
 

@@ -83,6 +83,7 @@ func TestBlankFounderIsNotTheReplicaInWaitFor(t *testing.T) {
 		"another founder is blank": {both(accepted(9), awaiting("b")), acceptedEmpty, true},
 		"only that one was told":   {accepted(9), both(acceptedEmpty, awaiting("b")), true},
 		"it has another's disk":    {both(accepted(9), awaiting("b")), both(accepted(8), func(s *situation) { s.file.members = asMembers(listOf("a", "x")) }), true},
+		"it has a fellow's URL":    {both(accepted(9), awaiting("b")), both(accepted(8), func(s *situation) { s.file.members[1].Name, s.file.members[2].Name = "c", "b" }), true},
 		"it has data":              {both(accepted(9), awaiting("b")), accepted(8), false},
 		"it has given way":         {both(accepted(9), awaiting("b")), both(acceptedEmpty, doubted), false},
 		"it is the best":           {both(accepted(9), awaiting("a")), both(acceptedEmpty, awaiting("a")), false},

@@ -75,7 +75,7 @@ type NodeStatus struct {
 	FirstUnheard string `json:",omitempty"`
 	// AwaitedFounders names those that are at a URL in its --wait-for.
 	AwaitedFounders []string `json:",omitempty"`
-	// Moved is set by a disk that lists no member at its present peer URLs, and was no read replica's.
+	// Moved is set by a disk whose member had none of its present peer URLs, and was no read replica's.
 	Moved bool `json:",omitempty"`
 	// Converted has the peer URLs of the read replicas whose disks it knows to have become founders'.
 	Converted []string `json:",omitempty"`

@@ -39,8 +39,9 @@ func (a *Agent) inheritance() []byte {
 
 // recall returns why a member must yield to replicas that its record lacks, if it must.
 func (a *Agent) recall(ctx context.Context, urls ...string) error {
-	if a.Store.Identity().Cluster == 0 {
-		return nil
+	// One of several voters heals from its fellows, which may have unregistered the standby since.
+	if members, _, err := a.Store.Members(); err != nil || len(replicasOf(members)) != 1 || a.Store.Identity().Cluster == 0 {
+		return err
 	}
 	replies := a.poll(convert(urls, func(url string) state.Member { return state.Member{PeerURLs: []string{url}} }),
 		func(m state.Member) (card, error) { return a.askWithin(ctx, cardTimeout, m, []byte(tellInheritance)) })

@@ -56,3 +56,27 @@ func TestSoleVoterThatIsRevertedToBeforeItsStandbyYieldsToAForcedPromotion(t *te
 		})
 	}
 }
+
+// Promises: region-3.
+func TestOneRevertedVoterOfThreeYieldsToNoUnregisteredStandby(t *testing.T) {
+	playSeeded(t, 1, 3, 1, func(o operator) {
+		r := o.layOutRegions()
+		r.install(torture.Load{})
+		east := r.primary.machines
+		before := east[2].picture()
+		r.register()
+		kept := r.writeEverywhere()
+		r.link(cluster.Link{Cut: cluster.Reset})
+		r.order(east, region.Order{Verb: region.Unregister, Region: r.standby.name})
+		r.force(r.standby, r.standby.machines)
+		r.requireTakeover(r.standby.machines[0], kept, kept.revision)
+		saved := r.write(east[0])
+		r.read(saved, east...)
+		r.crash(east[2])
+		r.must(before.RollBack())
+		r.link(cluster.Link{Delay: betweenRegions})
+		r.start(east[2])
+		time.Sleep(yieldTime)
+		r.read(saved, east...)
+	})
+}

@@ -43,3 +43,12 @@ func TestAFreshCopyNeedsAPoint(t *testing.T) {
 		t.Errorf("its copy gave %q and %v", got, err)
 	}
 }
+
+func TestAMissingBaseIsNotPassedWhenItIsThePoint(t *testing.T) {
+	dir, files := fixture(t)
+	base := files[2]
+	base.kind, base.after, base.end.Index = kindBase, 0, base.end.Index-1
+	if got, err := restore(t, dir, base.name()); got != "2: a=1" {
+		t.Errorf("got %q and %v", got, err)
+	}
+}

@@ -68,6 +68,8 @@ func (p *replay) choose(ctx context.Context, t Target) (err error) {
 	}
 	if !t.time.IsZero() {
 		p.lastIndex, err = p.indexAt(t)
+	} else if t.through.kind != "" {
+		p.lastIndex = t.through.end.Index
 	}
 	return cmp.Or(err, p.requireClear(t, p.chain))
 }

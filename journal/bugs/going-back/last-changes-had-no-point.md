@@ -11,4 +11,6 @@ The refusal offered only the revision, and did not say that this leaves anything
 
 **Fix.** `--until` also takes the name of a file. A refusal offers that where no time reaches the end. It costs nothing.
 
+At first a restore went past a named base that was missing or damaged, as a model-run test showed (`TestAMissingBaseIsNotPassedWhenItIsThePoint`).
+
 **Test.** `TestThePointThatARefusalOffersHasWhatChangedAfterTheLastRevision` (archive).

@@ -10,6 +10,8 @@
 
 **Fix.** A founder counts only with the disk that had that URL, or once it has set a disk aside. The reason for a wait now also names the flag.
 
+A first fix took the disk of any listed member, as a model-run test showed.
+
 **Cost.** A `--wait-for` that lists an empty or moved voter must be corrected.
 
 **Test.** `TestBlankFounderIsNotTheReplicaInWaitFor` (join).
