@@ -9,18 +9,21 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestASyncDuringARestartLeavesAClientBothItsReadReplicas(t *testing.T) {
-	syncWithoutOne(t, func(h harness, n *cluster.Node) { h.expect("stop", n.Terminate(h.ctx), nil) })
+	if err := syncWithoutOne(t, func(h harness, n *cluster.Node) { h.expect("stop", n.Terminate(h.ctx), nil) }); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
-	syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Kill() })
+	knownbug.Fails(t, syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Kill() }))
 }
 
 // The replica that is asked has taken no census before, and the client has just connected.
-func syncWithoutOne(t *testing.T, takeAway func(harness, *cluster.Node)) {
+func syncWithoutOne(t *testing.T, takeAway func(harness, *cluster.Node)) error {
 	h := start(t, cluster.Options{Size: 1})
 	first, other := must(h.AddReadReplica()), must(h.AddReadReplica())
 	h.awaitListed(first, 2)
@@ -29,12 +32,31 @@ func syncWithoutOne(t *testing.T, takeAway func(harness, *cluster.Node)) {
 	client := h.client(first, other)
 	h.expect("sync", client.Sync(h.ctx), nil)
 	if len(client.Endpoints()) != 2 {
-		t.Fatalf("after a sync, the client has %v", client.Endpoints())
+		return fmt.Errorf("after a sync, the client has %v", client.Endpoints())
 	}
 	h.expect("start", first.Start(), nil)
 	h.awaitListed(first, 2)
 	other.Kill()
 	must(client.Get(h.ctx, "k"))
+	return nil
+}
+
+// Its farewell before an earlier restart no longer counts.
+func TestASyncTakesAClientOffACutOffReadReplica(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Proxy: true})
+	other, cut := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(other, 2)
+	h.expect("stop", cut.Terminate(h.ctx), nil)
+	h.awaitListed(other, 1)
+	h.expect("start", cut.Start(), nil)
+	h.awaitListed(other, 2)
+	h.Partition(cluster.BlackHole, cut)
+	h.awaitListed(other, 1)
+	client := h.client(other)
+	h.expect("sync", client.Sync(h.ctx), nil)
+	if got := client.Endpoints(); len(got) != 1 || got[0] != other.ClientURL {
+		t.Errorf("after a sync, the client has %v", got)
+	}
 }
 
 func TestASyncTakesAClientsCallsOffAPausedReadReplica(t *testing.T) {

@@ -91,6 +91,7 @@ func (d *drainer) run(ctx context.Context) {
 	case <-ctx.Done():
 	case over := <-d.asked:
 		d.log.Info("draining", "over", over)
+		d.replica.Census().SayFarewell(ctx)
 		d.stopping.Store(true)
 		d.replica.Shutdown().HandOver()
 		d.front.Dismiss(ctx, over, d.streams.sendAway)

@@ -121,10 +121,13 @@ func (r *Replica) wireRegions() {
 func (r *Replica) wireReports() {
 	c := r.config
 	taker := &report.CensusTaker{
-		Fixed: census.Card{Name: c.Name, Zone: c.Place.Zone, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, ReadReplica: c.readReplica, Prefixes: c.Prefixes},
+		Fixed: census.Card{
+			Name: c.Name, Zone: c.Place.Zone, PeerURLs: c.PeerURLs, ClientURLs: c.ClientURLs, ReadReplica: c.readReplica, Prefixes: c.Prefixes,
+			Started: time.Now().UnixNano(),
+		},
 		Store: r.store, Peers: r.peers, Routes: r.routes, Health: r.health, Reads: r.reads, Follower: r.follower, Watches: &r.ResumableWatches,
 	}
-	r.census = census.New(census.Options{Own: taker.Card, Below: r.feeds.Cards, Ask: taker.Ask})
+	r.census = census.New(census.Options{Own: taker.Card, Below: r.feeds.Cards, Ask: taker.Ask, Tell: taker.Tell})
 	r.surveyor = &report.Surveyor{Store: r.store, Peers: r.peers, Census: r.census, Own: &report.Account{
 		Self: r.self, Version: c.Version, Place: c.Place, Health: r.health, Quota: r.quota, Upgrade: r.upgrade.Upgrade,
 		Archiver: r.archiver, Expiry: r.leases.Expiry, Gatherer: c.Gatherer,

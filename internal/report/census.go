@@ -3,6 +3,7 @@ package report
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/follow"
@@ -17,7 +18,7 @@ import (
 
 // A CensusTaker gives a [census.Census] this replica's card, and fetches the others'.
 type CensusTaker struct {
-	// Fixed has the parts of the card that come from the settings.
+	// Fixed has the parts of the card that come from the settings, and its start.
 	Fixed  census.Card
 	Store  *store.Store
 	Peers  members.Peers
@@ -28,6 +29,8 @@ type CensusTaker struct {
 	Follower *follow.Follower
 	// Watches is that of [census.Card].
 	Watches *atomic.Int64
+
+	wasFit atomic.Bool
 }
 
 // Card describes this replica as it is now.
@@ -38,6 +41,10 @@ func (t *CensusTaker) Card() census.Card {
 	}
 	card := t.Fixed
 	card.ID, card.Fit, card.Watches = t.Store.Identity().Member, fit && t.Reads.CaughtUp() && !t.Health.Leaving(), int(t.Watches.Load())
+	if card.Fit {
+		t.wasFit.Store(true)
+	}
+	card.Starting = !t.wasFit.Load() && time.Since(time.Unix(0, card.Started)) < census.StartLimit
 	return card
 }
 
@@ -57,4 +64,11 @@ func (t *CensusTaker) Ask(ctx context.Context) (replies [][]byte, _ error) {
 	}
 	reply, err := t.Peers.Network.Call(ctx, way.Upstream, peer.CallCensus, nil)
 	return [][]byte{reply}, err
+}
+
+// Tell is [census.Options.Tell]. An upstream of an earlier release takes it for a request for a census.
+func (t *CensusTaker) Tell(ctx context.Context, farewell []byte) {
+	if way, _ := t.Routes.Get(); way.Upstream.URL != "" {
+		_, _ = t.Peers.Network.Call(ctx, way.Upstream, peer.CallCensus, farewell) // or else the stop passes for a crash
+	}
 }

@@ -31,12 +31,17 @@ type Card struct {
 	Fit bool
 	// Watches counts the streams whose clients would resume them elsewhere.
 	Watches int
+	// Started orders the runs of one replica. It is in Unix nanoseconds.
+	Started int64
+	// Starting is set early in a run, until it is first fit, and Stopping from when it is stopped or drained.
+	Starting, Stopping bool
 }
 
 // Outdates reports whether the card is worth sending in place of the same replica's earlier one.
 func (c Card) Outdates(earlier Card) bool {
 	const slack = 100 // so that a busy replica's card does not travel with every stream that opens
-	return c.ID != earlier.ID || c.Fit != earlier.Fit || slack*max(c.Watches-earlier.Watches, earlier.Watches-c.Watches) > earlier.Watches
+	return c.ID != earlier.ID || c.Fit != earlier.Fit || c.Started != earlier.Started || c.Starting != earlier.Starting || c.Stopping != earlier.Stopping ||
+		slack*max(c.Watches-earlier.Watches, earlier.Watches-c.Watches) > earlier.Watches
 }
 
 // sharesClients reports whether both are members, or read replicas of one zone that hold the same keys.
@@ -53,14 +58,17 @@ type Options struct {
 	Below func() []Card
 	// Ask returns the other members' answers from [Census.ServeBranch], or the upstream's from [Census.Serve].
 	Ask func(context.Context) ([][]byte, error)
+	// Tell takes a farewell to the upstream's [Census.Serve], if it can.
+	Tell func(context.Context, []byte)
 }
 
 // A Census keeps the latest account of all replicas.
 type Census struct {
 	Options
-	taking wait.Mutex
-	latest atomic.Pointer[account]
-	seen   sightings
+	taking   wait.Mutex
+	latest   atomic.Pointer[account]
+	seen     sightings
+	stopping atomic.Bool
 }
 
 type account struct {
@@ -77,7 +85,11 @@ func New(o Options) *Census {
 }
 
 // Branch returns the cards of this replica and of those below it.
-func (c *Census) Branch() []Card { return append([]Card{c.Own()}, c.Below()...) }
+func (c *Census) Branch() []Card {
+	own := c.Own()
+	own.Stopping = c.stopping.Load()
+	return append([]Card{own}, c.Below()...)
+}
 
 // All returns every replica's card, with this one's first. If the others cannot be asked, it gives the last that it had.
 func (c *Census) All(ctx context.Context) ([]Card, error) {
@@ -132,8 +144,15 @@ func distinct(cards []Card) []Card {
 	})
 }
 
-// Serve answers a downstream.
-func (c *Census) Serve(ctx context.Context, _ []byte) ([]byte, error) {
+// Serve answers a downstream, or takes a farewell, which goes on up to a member.
+func (c *Census) Serve(ctx context.Context, farewell []byte) ([]byte, error) {
+	if len(farewell) > 0 {
+		cards, err := Decode(farewell)
+		if c.seen.note(cards) { // upstreams can form a ring for a moment
+			c.passOn(ctx, cards)
+		}
+		return nil, err
+	}
 	cards, err := c.All(ctx)
 	if err != nil {
 		return nil, err

@@ -130,12 +130,16 @@ func TestOnlyReplicasThatShareClientsAreEvenedOut(t *testing.T) {
 	}
 }
 
-func TestSparesAreTheZonesUnfitAndLatelyGoneReadReplicas(t *testing.T) {
+func TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		at := func(url string, card Card) Card { card.ClientURLs = []string{url}; return card }
 		own := at("own", readReplica(1, "a", true))
-		c := among(own, at("unfit", readReplica(2, "a", false)), at("reused", readReplica(3, "b", true)))
-		c.Saw([]Card{at("gone", readReplica(4, "a", true)), at("reused", readReplica(5, "a", true)), at("far", readReplica(6, "b", true))})
+		stopping := func(card Card) Card { card.Stopping = true; return card }
+		starting := func(card Card) Card { card.Starting, card.Started = true, 1; return card }
+		c := among(own, starting(at("starting", readReplica(2, "a", false))), at("reused", readReplica(3, "b", true)), at("unfit", readReplica(8, "a", false)))
+		stopped, back := at("stopped", readReplica(4, "a", true)), at("back", readReplica(9, "a", false))
+		c.Saw(each([]Card{stopped, back, at("reused", readReplica(5, "a", true)), at("far", readReplica(6, "b", true))}, stopping))
+		c.Saw([]Card{stopped, starting(back), at("silent", readReplica(10, "a", true))})
 		expect := func(endpoints []Card, want ...uint64) {
 			t.Helper()
 			if got := each(c.Spares(endpoints), func(card Card) uint64 { return card.ID }); !slices.Equal(got, want) {

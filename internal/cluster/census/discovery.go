@@ -33,8 +33,9 @@ func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 	return chosen, nil
 }
 
-// Spares returns the other read replicas of this one's zone, which are unfit or have lately gone, if [Census.Endpoints]
+// Spares returns the other read replicas of this one's zone, which are starting or have lately been stopped, if [Census.Endpoints]
 // has given a single replica. A client that kept just that one could not ask again once it is restarted in its turn.
+// One that is unfit or silent for another reason is no spare, since it may take calls that it cannot serve.
 func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	if len(endpoints) != 1 {
 		return nil
@@ -42,8 +43,9 @@ func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	present := slices.Concat(c.Branch(), c.latest.Load().cards)
 	own, taken := present[0], map[string]bool{}
 	for i, card := range distinct(slices.Concat(endpoints, present, c.gone(present))) {
+		restarting := card.Stopping || card.Starting && slices.ContainsFunc(present, func(p Card) bool { return p.ID == card.ID })
 		// An address can pass to a replica with another ID, zone or prefixes.
-		if i > 0 && own.sharesClients(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
+		if i > 0 && restarting && own.sharesClients(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
 			spares = append(spares, card)
 		}
 		for _, url := range card.ClientURLs {

@@ -19,18 +19,31 @@ type sighting struct {
 	at   time.Time
 }
 
-func (s *sightings) note(cards []Card) {
+// laterFirst orders cards by their run, and a run's farewell before its other cards.
+func laterFirst(a, b Card) int {
+	switch {
+	case a.Started != b.Started || a.Stopping == b.Stopping:
+		return cmp.Compare(b.Started, a.Started)
+	case a.Stopping:
+		return -1
+	}
+	return 1
+}
+
+// note reports whether a card tells of a run or a stop that was not known.
+func (s *sightings) note(cards []Card) (news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before, now := len(s.last), time.Now()
 	for _, card := range cards {
-		if card.ReadReplica {
-			s.last[card.ID] = sighting{card, now}
+		if order := laterFirst(card, s.last[card.ID].card); card.ReadReplica && order <= 0 {
+			s.last[card.ID], news = sighting{card, now}, news || order < 0
 		}
 	}
 	if len(s.last) > before {
 		s.forgetOld()
 	}
+	return news
 }
 
 func (s *sightings) forgetOld() {
@@ -57,5 +70,7 @@ func (c *Census) Saw(cards []Card) { c.seen.note(cards) }
 
 // gone returns the read replicas that this replica, or one that it has asked, has lately lost sight of. They may be back elsewhere.
 func (c *Census) gone(present []Card) []Card {
-	return distinct(slices.Concat(c.seen.besides(present), c.latest.Load().gone))
+	cards := slices.Concat(c.seen.besides(present), c.latest.Load().gone)
+	slices.SortStableFunc(cards, laterFirst) // one upstream may have heard a farewell, and another seen the next run
+	return distinct(cards)
 }

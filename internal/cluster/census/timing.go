@@ -14,10 +14,18 @@ const (
 	freshFor = time.Second
 	// takeLimit outlasts a member's wait for a silent one.
 	takeLimit = 2 * time.Second
+	// StartLimit is how long a replica that has never been fit counts as starting.
+	StartLimit = time.Minute
 )
 
 // For seen.go.
 const (
 	// restartTime outlasts the reboot of a machine.
 	restartTime = 15 * time.Minute
+)
+
+// For farewell.go.
+const (
+	// farewellLimit is the most that a silent upstream adds to a stop.
+	farewellLimit = 300 * time.Millisecond
 )

@@ -178,23 +178,10 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 			if slices.ContainsFunc(s.Voters(), func(n *node) bool { return slices.Contains(got, n.ClientURL) }) {
 				t.Fatalf("the client was sent to a voter: %v", got)
 			}
-			if err != nil {
-				return err
-			}
-			if len(want) == 1 { // the client also has spares, which follow the member's own address
-				list, err := client.MemberList(s.within(requestTimeout))
-				if err != nil || len(list.Members) != 1 {
-					return fmt.Errorf("it is told of %v: %w", list, err)
-				}
-				if len(got) != 3 || slices.Contains(got, s.Node(4).ClientURL) {
-					return fmt.Errorf("it has %v, want two spares to dial anew", got)
-				}
-				got = list.Members[0].ClientURLs[:1]
-			}
-			if !slices.Equal(got, urls) {
+			if err == nil && !slices.Equal(got, urls) {
 				return fmt.Errorf("it has %v, want %v", got, urls)
 			}
-			return nil
+			return err
 		})
 	}
 	expect(s.Node(3), s.Node(4), s.Node(6))
@@ -202,10 +189,6 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 	s.Node(4).Pause()
 	client.SetEndpoints(s.Node(3).ClientURL, s.Node(6).ClientURL) // as pings would tell it of the pause
 	expect(s.Node(6))
-	for range 10 { // none goes to a spare
-		_, err := client.Put(s.within(requestTimeout), "k", "v")
-		s.must(err)
-	}
 	s.Node(4).Resume()
 	expect(s.Node(4), s.Node(6))
 

@@ -88,6 +88,9 @@ type Card struct {
 	Prefixes      [][]byte               `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	Fit           bool                   `protobuf:"varint,8,opt,name=fit,proto3" json:"fit,omitempty"`
 	Watches       int64                  `protobuf:"varint,9,opt,name=watches,proto3" json:"watches,omitempty"`
+	Started       int64                  `protobuf:"varint,10,opt,name=started,proto3" json:"started,omitempty"`
+	Starting      bool                   `protobuf:"varint,11,opt,name=starting,proto3" json:"starting,omitempty"`
+	Stopping      bool                   `protobuf:"varint,12,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +188,27 @@ func (x *Card) GetWatches() int64 {
 	return 0
 }
 
+func (x *Card) GetStarted() int64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *Card) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
+func (x *Card) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 var File_internal_cluster_census_censuspb_census_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
@@ -192,7 +216,7 @@ const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
 	"-internal/cluster/census/censuspb/census.proto\x12\x0fswapline.census\"_\n" +
 	"\x05Cards\x12+\n" +
 	"\x05cards\x18\x01 \x03(\v2\x15.swapline.census.CardR\x05cards\x12)\n" +
-	"\x04gone\x18\x02 \x03(\v2\x15.swapline.census.CardR\x04gone\"\xe7\x01\n" +
+	"\x04gone\x18\x02 \x03(\v2\x15.swapline.census.CardR\x04gone\"\xb9\x02\n" +
 	"\x04Card\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -203,7 +227,11 @@ const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
 	"\fread_replica\x18\x06 \x01(\bR\vreadReplica\x12\x1a\n" +
 	"\bprefixes\x18\a \x03(\fR\bprefixes\x12\x10\n" +
 	"\x03fit\x18\b \x01(\bR\x03fit\x12\x18\n" +
-	"\awatches\x18\t \x01(\x03R\awatchesB?Z=github.com/swapline/swapline/internal/cluster/census/censuspbb\x06proto3"
+	"\awatches\x18\t \x01(\x03R\awatches\x12\x18\n" +
+	"\astarted\x18\n" +
+	" \x01(\x03R\astarted\x12\x1a\n" +
+	"\bstarting\x18\v \x01(\bR\bstarting\x12\x1a\n" +
+	"\bstopping\x18\f \x01(\bR\bstoppingB?Z=github.com/swapline/swapline/internal/cluster/census/censuspbb\x06proto3"
 
 var (
 	file_internal_cluster_census_censuspb_census_proto_rawDescOnce sync.Once

@@ -1,0 +1,16 @@
+# Endpoint sync kept a client at a read replica that was cut off
+
+**Status:** fixed.
+
+**Found by** a model-run test of an earlier fix.
+
+**How it showed.** One of two read replicas was cut off from its peers. Twenty seconds later, 7 of 14 puts of a Go client that synced every 2 s timed out, and half of its serializable reads were stale. On f7ed10af none did.
+
+**Cause.** Every unfit or silent replica was a [spare address](endpoint-sync-strands-a-client.md). The client passes over a spare only if its connection fails, and a replica that is cut off takes it.
+
+**Fix.** A spare must have announced its stop, or be catching up in its first minute. Cards say when their replica started, so an announcement stops counting once a later run is seen.
+
+**Cost.** Peers cannot tell a crash from a cut, so a sync after a crash can strand a client again.
+A replica that is stopped cleanly, and reaches no peer after its restart, stays a spare for the rest of the 15 minutes.
+
+**Test.** `TestASyncTakesAClientOffACutOffReadReplica`.
