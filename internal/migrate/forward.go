@@ -19,7 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -250,52 +249,96 @@ func (p *proxy) Renew(ctx context.Context, all []state.KeepAlive, commit func() 
 	return result
 }
 
+// fewUnknown is how many keep-alives of a batch go to etcd one by one, though the mirror lacks their leases.
+const fewUnknown = 32
+
+// renewAtEtcd replaces the mirror's answers by etcd's.
 func (p *proxy) renewAtEtcd(ctx context.Context, all []state.KeepAlive, result *state.Result) error {
-	var ids []int64
-	var answers []*int64
-	for i, k := range all {
-		if result.TTLs[i] != state.Unsettled {
-			ids, answers = append(ids, k.ID), append(answers, &result.TTLs[i])
+	var known, unknown []int
+	for i, ttl := range result.TTLs {
+		if ttl > 0 {
+			known = append(known, i)
+		} else if ttl == 0 {
+			unknown = append(unknown, i)
 		}
+		result.TTLs[i] = state.Unsettled
 	}
-	ttls, err := p.etcd.Renew(ctx, ids)
+	if len(unknown) <= fewUnknown {
+		return p.renewEach(ctx, all, append(known, unknown...), result)
+	}
+	if err := p.renewEach(ctx, all, known, result); err != nil {
+		return err
+	}
+	return p.renewListed(ctx, all, unknown, result)
+}
+
+// renewListed is renewEach for leases that have probably ended. The whole batch waits, so one list stands in for two calls each.
+func (p *proxy) renewListed(ctx context.Context, all []state.KeepAlive, places []int, result *state.Result) error {
+	var listed, ended []int
+	if live, revision, err := p.etcd.LiveLeases(ctx); err == nil {
+		for _, i := range places {
+			if live[all[i].ID] {
+				listed = append(listed, i)
+			} else {
+				ended = append(ended, i)
+			}
+		}
+		p.confirmEnds(ctx, revision, ended, result)
+	}
+	return p.renewEach(ctx, all, listed, result)
+}
+
+// renewEach takes the keep-alives at some places of a batch to etcd, and settles those that it can.
+func (p *proxy) renewEach(ctx context.Context, all []state.KeepAlive, places []int, result *state.Result) error {
+	ttls, err := p.etcd.Renew(ctx, idsAt(all, places))
 	if err != nil {
 		return err
 	}
-	var refused []int64
-	for i, ttl := range ttls {
-		if *answers[i] = cmp.Or(ttl, state.Unsettled); ttl == 0 {
-			refused = append(refused, ids[i])
-		}
+	for n, i := range places {
+		result.TTLs[i] = cmp.Or(ttls[n], state.Unsettled)
 	}
-	ended, mark := p.confirmEnds(ctx, refused)
-	for i, id := range ids {
-		if ttls[i] == 0 && ended[id] {
-			*answers[i], result.Index, result.Revision = 0, mark.Index, mark.Revision
+	if refused := withoutTTL(places, ttls); len(refused) > 0 && !p.lags() {
+		if ttls, revision, err := p.etcd.GrantedTTLs(ctx, idsAt(all, refused)); err == nil {
+			p.confirmEnds(ctx, revision, withoutTTL(refused, ttls), result)
 		}
 	}
 	return nil
 }
 
-// confirmEnds returns those of some leases that have ended, and a mark at which the mirror lacks their keys, if one comes soon.
-// Renewals wait with it, so it gives up at once while the mirror lacks what it last waited for.
-func (p *proxy) confirmEnds(ctx context.Context, ids []int64) (ended map[int64]bool, mark backend.Mark) {
-	if len(ids) == 0 || p.mark().Revision < p.missed.Load() {
-		return nil, mark
+func idsAt(all []state.KeepAlive, places []int) []int64 {
+	ids := make([]int64, len(places))
+	for n, i := range places {
+		ids[n] = all[i].ID
 	}
-	ttls, revision, err := p.etcd.GrantedTTLs(ctx, ids)
-	if err != nil {
-		return nil, mark
+	return ids
+}
+
+func withoutTTL(places []int, ttls []int64) (without []int) {
+	for n, i := range places {
+		if ttls[n] == 0 {
+			without = append(without, i)
+		}
+	}
+	return without
+}
+
+// lags reports whether the mirror still lacks what keep-alives last waited for.
+func (p *proxy) lags() bool { return p.mark().Revision < p.missed.Load() }
+
+// confirmEnds answers the keep-alives of leases that had ended by a revision, if the mirror soon has that, and so lacks their keys.
+// Renewals wait with it, so it gives up at once while the mirror lags.
+func (p *proxy) confirmEnds(ctx context.Context, revision int64, places []int, result *state.Result) {
+	if len(places) == 0 || p.lags() {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, deletionsLimit)
 	defer cancel()
-	if mark, err = p.awaitRevision(ctx, revision); err != nil {
+	mark, err := p.awaitRevision(ctx, revision)
+	if err != nil {
 		p.missed.Store(revision)
-		return nil, mark
+		return
 	}
-	ended = map[int64]bool{}
-	for i, id := range ids {
-		ended[id] = ttls[i] == 0
+	for _, i := range places {
+		result.TTLs[i], result.Index, result.Revision = 0, mark.Index, mark.Revision
 	}
-	return ended, mark
 }

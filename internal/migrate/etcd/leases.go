@@ -39,6 +39,19 @@ func (c *Cluster) Leases(ctx context.Context) (ids []int64, _ error) {
 	return ids, err
 }
 
+// LiveLeases returns the leases that have not ended, and a revision that has the deletions of all that have.
+func (c *Cluster) LiveLeases(ctx context.Context) (live map[int64]bool, revision int64, _ error) {
+	header, err := c.askLeader(ctx, func(ctx context.Context, leases pb.LeaseClient) error {
+		reply, err := leases.LeaseLeases(ctx, &pb.LeaseLeasesRequest{})
+		live = make(map[int64]bool, len(reply.GetLeases()))
+		for _, l := range reply.GetLeases() {
+			live[l.ID] = true
+		}
+		return err
+	})
+	return live, header.GetRevision(), err
+}
+
 // TimeToLive gives a negative TTL only for a lease that has ended, and then a revision that has the deletions of its keys.
 func (c *Cluster) TimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (reply *pb.LeaseTimeToLiveResponse, _ error) {
 	header, err := c.askLeader(ctx, func(ctx context.Context, leases pb.LeaseClient) (err error) {
