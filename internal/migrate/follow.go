@@ -61,9 +61,6 @@ func (k *keyCopier) storeWhole(ctx context.Context, changes []state.Change) erro
 	if err := k.awaitCertainty(ctx); err != nil {
 		return err
 	}
-	if err := k.accounts.awaitRights(ctx); err != nil {
-		return err
-	}
 	return k.store(ctx, changes, changes[len(changes)-1].ModRevision)
 }
 

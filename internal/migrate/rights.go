@@ -1,7 +1,7 @@
 package migrate
 
-// etcd has no watch for its users and roles. So before the mirror shows a change or passes a request on, it asks whether they have changed.
-// A read does not ask, since it has too little time for commits of etcd's.
+// etcd has no watch for its users and roles. So before the mirror passes a request on, it asks whether they have changed.
+// A read has too little time for commits of etcd's, so neither it nor the copy of keys that it waits for asks.
 
 import (
 	"context"

@@ -27,9 +27,10 @@ func TestARightThatIsRevokedOnEtcdEndsAtOnceBeforeTheCut(t *testing.T) {
 	m.addUsers(m.client(m.etcd))
 	m.followAsRoot()
 	root, app := m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
+	writer := m.client(m.ours, "root", "r")
 	revoke := func() {
 		m.ok(root.RoleRevokePermission(m.ctx, "keys", "k", "l"))
-		m.ok(root.Put(m.ctx, "k", "secret"))
+		m.ok(writer.Put(m.ctx, "k", "secret"))
 	}
 	for name, use := range map[string]func() error{
 		"read": func() (answer error) {
@@ -126,6 +127,71 @@ func TestWritesNeedNoSnapshotWhileRolesKeepChanging(t *testing.T) {
 	for range 10 {
 		m.soon(func(ctx context.Context) error { _, err := app.Put(ctx, "k", ""); return err })
 	}
+}
+
+// Promises: move-2, read-4.
+func TestAUserWhoKeepsChangingRolesOnEtcdIsNeverDenied(t *testing.T) {
+	m, _ := newMoveWithoutSnapshots(t, 1)
+	root, app := m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
+	m.ok(root.RoleAdd(m.ctx, "same"))
+	m.ok(root.RoleGrantPermission(m.ctx, "same", "k", "l", clientv3.PermissionType(clientv3.PermReadWrite)))
+	var changer sync.WaitGroup
+	defer changer.Wait()
+	changing, stop := context.WithCancel(m.ctx)
+	defer stop()
+	changer.Go(func() {
+		for from, to := "keys", "same"; changing.Err() == nil; from, to = to, from {
+			if _, err := root.UserGrantRole(changing, "app", to); err == nil {
+				_, _ = root.UserRevokeRole(changing, "app", from)
+			}
+		}
+	})
+	for range 40 {
+		m.soon(func(ctx context.Context) error {
+			_, err := app.Put(ctx, "k", "")
+			if errors.Is(err, rpctypes.ErrPermissionDenied) {
+				t.Fatal("a user who had the right at every moment was denied")
+			}
+			return err
+		})
+	}
+}
+
+// newMoveWithStaleRights follows an etcd whose next change of users or roles is not copied.
+func newMoveWithStaleRights(t *testing.T) (_ *move, root, app *clientv3.Client) {
+	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m.addUsers(m.client(m.etcd))
+	between := m.intercept(1, m.asRoot()...)
+	root, app = m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
+	m.ok(app.Put(m.ctx, "k", "old"))
+	between.afterSnapshot.Store(new(func() { <-m.ctx.Done() }))
+	between.hold(isCall(pb.Auth_UserList_FullMethodName))
+	return m, root, app
+}
+
+// Promises: move-2.
+func TestReadsDoNotWaitForAListingOfEtcdsUsers(t *testing.T) {
+	m, root, app := newMoveWithStaleRights(t)
+	m.ok(root.RoleAdd(m.ctx, "other"))
+	m.ok(root.Put(m.ctx, "k", "new"))
+	m.soon(func(ctx context.Context) error {
+		read, err := app.Get(ctx, "k")
+		if err == nil && string(read.Kvs[0].Value) != "new" {
+			t.Fatalf("read %v", read.Kvs)
+		}
+		return err
+	})
+}
+
+func TestARightThatIsRevokedOnEtcdReadsNoLaterWriteMadeThere(t *testing.T) {
+	m, root, app := newMoveWithStaleRights(t)
+	m.ok(root.RoleRevokePermission(m.ctx, "keys", "k", "l"))
+	m.ok(root.Put(m.ctx, "k", "secret"))
+	var fault error
+	if read, err := app.Get(m.ctx, "k"); err == nil {
+		fault = fmt.Errorf("the user read %v", read.Kvs)
+	}
+	knownbug.FailsAtTimes(t, fault)
 }
 
 func TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd(t *testing.T) {

@@ -3,11 +3,13 @@ package etcd
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -39,85 +41,110 @@ func accountsOf(reply *pb.AuthStatusResponse) auth.Accounts {
 }
 
 // Rights returns the users and roles, as far as etcd's API shows them. That leaves out users' passwords and options, and the permissions of the root role.
-// They are exact, and of one moment, unless they keep changing. Then they are what two listings have in common, with the stamp from before those.
+// They are exact, and of one moment, unless they change meanwhile. Then each user has the rights of some moment during the call, and the stamp is from before it.
 func (c *Cluster) Rights(ctx context.Context) (_ auth.Accounts, exact bool, _ error) {
-	var listings [2]auth.Accounts
-	for i := range listings {
-		a, err := c.authStatus(ctx)
-		if err == nil {
-			err = cmp.Or(c.listUsers(ctx, &a), c.listRoles(ctx, &a))
-		}
+	a, err := c.authStatus(ctx)
+	if err == nil {
+		err = cmp.Or(c.listRoles(ctx, &a), c.listUsers(ctx, &a))
+	}
+	if err != nil {
+		return a, false, err
+	}
+	if after, err := c.Stamp(ctx); err != nil || after == StampOf(a) {
+		return a, true, err
+	}
+	a, err = settle(ctx, c, a)
+	return a, false, err
+}
+
+// A directory gives one user or role as it is now.
+type directory interface {
+	user(ctx context.Context, name string) (*authpb.User, error)
+	role(ctx context.Context, name string) (*authpb.Role, error)
+}
+
+// settle takes a listing whose roles were read before its users. It reads on until each user has been read between two equal readings of
+// each of its roles. Or else a user's former role could be joined to that role's later permissions, which grants or denies what etcd never did.
+func settle(ctx context.Context, d directory, a auth.Accounts) (auth.Accounts, error) {
+	users, roles := byName(a.Users), byName(a.Roles)
+	for unsure := a.Users; len(unsure) > 0; {
+		changed, err := refreshRoles(ctx, d, roles, unsure)
 		if err != nil {
-			return a, false, err
+			return a, err
 		}
-		if after, err := c.Stamp(ctx); err != nil || after == StampOf(a) {
-			return a, true, err
+		var holders []string
+		for name, u := range users {
+			if slices.ContainsFunc(u.Roles, func(role string) bool { return changed[role] }) {
+				holders = append(holders, name)
+				delete(users, name)
+			}
 		}
-		listings[i] = a
+		if unsure, err = getEach(ctx, holders, d.user); err != nil {
+			return a, err
+		}
+		maps.Copy(users, byName(unsure))
 	}
-	return common(listings[0], listings[1]), false, nil
+	a.Users, a.Roles = slices.Collect(maps.Values(users)), slices.Collect(maps.Values(roles))
+	return a, nil
 }
 
-// common cuts a listing down to what a later one has too. One alone could join a user's former role to that role's later permission.
-func common(first, second auth.Accounts) auth.Accounts {
-	roles, permissions := map[string][]string{}, map[string][]*authpb.Permission{}
-	for _, u := range second.Users {
-		roles[string(u.Name)] = u.Roles
+// refreshRoles reads the roles of some users again, and returns those that have changed.
+func refreshRoles(ctx context.Context, d directory, roles map[string]*authpb.Role, holders []*authpb.User) (changed map[string]bool, _ error) {
+	held := map[string]bool{}
+	for _, u := range holders {
+		for _, name := range u.Roles {
+			held[name] = true
+		}
 	}
-	for _, r := range second.Roles {
-		permissions[string(r.Name)] = r.KeyPermission
+	delete(held, "root") // which allows everything, and need not exist
+	list, err := getEach(ctx, slices.Collect(maps.Keys(held)), d.role)
+	if err != nil {
+		return nil, err
 	}
-	first.Users = slices.DeleteFunc(first.Users, func(u *authpb.User) bool {
-		later, stays := roles[string(u.Name)]
-		u.Roles = slices.DeleteFunc(u.Roles, func(role string) bool { return !slices.Contains(later, role) })
-		return !stays
-	})
-	first.Roles = slices.DeleteFunc(first.Roles, func(r *authpb.Role) bool {
-		later, stays := permissions[string(r.Name)]
-		r.KeyPermission = commonPermissions(r.KeyPermission, later)
-		return !stays
-	})
-	return first
+	now, changed := byName(list), map[string]bool{}
+	for name := range held {
+		changed[name] = !proto.Equal(roles[name], now[name])
+		delete(roles, name)
+	}
+	maps.Copy(roles, now)
+	return changed, nil
 }
 
-func commonPermissions(first, second []*authpb.Permission) []*authpb.Permission {
-	type keys struct{ from, to string }
-	types := map[keys]authpb.Permission_Type{}
-	for _, p := range second {
-		types[keys{string(p.Key), string(p.RangeEnd)}] = p.PermType
+func byName[T interface{ GetName() []byte }](all []T) map[string]T {
+	named := make(map[string]T, len(all))
+	for _, one := range all {
+		named[string(one.GetName())] = one
 	}
-	return slices.DeleteFunc(first, func(p *authpb.Permission) bool {
-		later, stays := types[keys{string(p.Key), string(p.RangeEnd)}]
-		if p.PermType == authpb.Permission_READWRITE {
-			p.PermType = later
-		}
-		return !stays || later != p.PermType && later != authpb.Permission_READWRITE
-	})
+	return named
 }
 
 func (c *Cluster) listUsers(ctx context.Context, a *auth.Accounts) error {
 	list, err := Call[*pb.AuthUserListResponse](ctx, c, &pb.AuthUserListRequest{})
 	if err == nil {
-		a.Users, err = getEach(ctx, list.Users, func(ctx context.Context, name string) (*authpb.User, error) {
-			reply, err := Call[*pb.AuthUserGetResponse](ctx, c, &pb.AuthUserGetRequest{Name: name})
-			return &authpb.User{Name: []byte(name), Roles: reply.Roles}, err
-		})
+		a.Users, err = getEach(ctx, list.Users, c.user)
 	}
 	return err
+}
+
+func (c *Cluster) user(ctx context.Context, name string) (*authpb.User, error) {
+	reply, err := Call[*pb.AuthUserGetResponse](ctx, c, &pb.AuthUserGetRequest{Name: name})
+	return &authpb.User{Name: []byte(name), Roles: reply.Roles}, err
 }
 
 func (c *Cluster) listRoles(ctx context.Context, a *auth.Accounts) error {
 	list, err := Call[*pb.AuthRoleListResponse](ctx, c, &pb.AuthRoleListRequest{})
 	if err == nil {
-		a.Roles, err = getEach(ctx, list.Roles, func(ctx context.Context, name string) (*authpb.Role, error) {
-			if name == "root" {
-				return &authpb.Role{Name: []byte(name)}, nil
-			}
-			reply, err := Call[*pb.AuthRoleGetResponse](ctx, c, &pb.AuthRoleGetRequest{Role: name})
-			return &authpb.Role{Name: []byte(name), KeyPermission: reply.Perm}, err
-		})
+		a.Roles, err = getEach(ctx, list.Roles, c.role)
 	}
 	return err
+}
+
+func (c *Cluster) role(ctx context.Context, name string) (*authpb.Role, error) {
+	if name == "root" {
+		return &authpb.Role{Name: []byte(name)}, nil
+	}
+	reply, err := Call[*pb.AuthRoleGetResponse](ctx, c, &pb.AuthRoleGetRequest{Role: name})
+	return &authpb.Role{Name: []byte(name), KeyPermission: reply.Perm}, err
 }
 
 // getEach leaves out the users or roles that have been deleted since they were listed.

@@ -1,34 +1,87 @@
 package etcd
 
 import (
+	"context"
+	"slices"
+	"sync"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
 	"go.etcd.io/etcd/api/v3/authpb"
-	"google.golang.org/protobuf/testing/protocmp"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
-func TestTwoListingsGrantOnlyWhatBothDo(t *testing.T) {
-	const read, write, both = authpb.Permission_READ, authpb.Permission_WRITE, authpb.Permission_READWRITE
-	user := func(name string, roles ...string) *authpb.User { return &authpb.User{Name: []byte(name), Roles: roles} }
-	role := func(name string, types ...authpb.Permission_Type) *authpb.Role {
-		r := &authpb.Role{Name: []byte(name)}
-		for key, kind := range types {
-			r.KeyPermission = append(r.KeyPermission, &authpb.Permission{Key: []byte{byte(key)}, PermType: kind})
-		}
-		return r
+// A moment has the roles of etcd's one user, and the key that each role allows.
+type moment struct {
+	held []string
+	keys map[string]string
+}
+
+func (m moment) allows(key string) bool {
+	return slices.ContainsFunc(m.held, func(role string) bool { return m.keys[role] == key })
+}
+
+// A changingDirectory reads steps from the lowest bit: a one takes it to its next moment, and a zero answers a call.
+type changingDirectory struct {
+	mu      sync.Mutex
+	moments []moment
+	steps   int
+}
+
+func (d *changingDirectory) now() moment {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for ; d.steps%2 == 1 && len(d.moments) > 1; d.steps /= 2 {
+		d.moments = d.moments[1:]
 	}
-	got := common(auth.Accounts{
-		Revision: 5, Users: []*authpb.User{user("left"), user("stays", "kept", "lost")},
-		Roles: []*authpb.Role{role("deleted"), role("kept", both, both, read, read, both)},
-	}, auth.Accounts{
-		Revision: 9, Users: []*authpb.User{user("new"), user("stays", "gained", "kept")},
-		Roles: []*authpb.Role{role("gained"), role("kept", both, write, both, write)},
-	})
-	want := auth.Accounts{Revision: 5, Users: []*authpb.User{user("stays", "kept")}, Roles: []*authpb.Role{role("kept", both, write, read)}}
-	if diff := cmp.Diff(want, got, protocmp.Transform()); diff != "" {
-		t.Error(diff)
+	d.steps /= 2
+	return d.moments[0]
+}
+
+func (d *changingDirectory) user(_ context.Context, name string) (*authpb.User, error) {
+	return &authpb.User{Name: []byte(name), Roles: d.now().held}, nil
+}
+
+func (d *changingDirectory) role(_ context.Context, name string) (*authpb.Role, error) {
+	key, exists := d.now().keys[name]
+	if !exists {
+		return nil, rpctypes.ErrGRPCRoleNotFound
+	}
+	return &authpb.Role{Name: []byte(name), KeyPermission: []*authpb.Permission{{Key: []byte(key)}}}, nil
+}
+
+func (d *changingDirectory) list(t *testing.T) moment {
+	var a auth.Accounts
+	a.Roles, _ = getEach(t.Context(), []string{"a", "b"}, d.role)
+	a.Users, _ = getEach(t.Context(), []string{"app"}, d.user)
+	a, err := settle(t.Context(), d, a)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed := moment{a.Users[0].Roles, map[string]string{}}
+	for _, r := range a.Roles {
+		listed.keys[string(r.Name)] = string(r.KeyPermission[0].Key)
+	}
+	return listed
+}
+
+func TestAListingGivesAUserTheRightsOfOneMoment(t *testing.T) {
+	type keys = map[string]string
+	a, b, both := []string{"a"}, []string{"b"}, []string{"a", "b"}
+	for name, moments := range map[string][]moment{
+		"the user moves":       {{a, keys{"a": "k", "b": "k"}}, {both, keys{"a": "k", "b": "k"}}, {b, keys{"a": "k", "b": "k"}}},
+		"its role is replaced": {{a, keys{"a": "k"}}, {both, keys{"a": "k", "b": "k"}}, {b, keys{"b": "k"}}},
+		"the permission moves": {{both, keys{"a": "k", "b": ""}}, {both, keys{"a": "k", "b": "k"}}, {both, keys{"a": "", "b": "k"}}},
+		"a former role gains":  {{a, keys{"a": ""}}, {nil, keys{"a": ""}}, {nil, keys{"a": "k"}}},
+		"a later role loses":   {{nil, keys{"a": "k"}}, {nil, keys{"a": ""}}, {a, keys{"a": ""}}},
+	} {
+		for steps := range 1 << 9 {
+			d := &changingDirectory{moments: moments, steps: steps}
+			if listed := d.list(t); listed.allows("k") != moments[0].allows("k") {
+				t.Errorf("%s, in steps %b: listed %v", name, steps, listed)
+				break
+			}
+		}
 	}
 }
