@@ -37,3 +37,5 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [late-alarm-gives-errors-of-space](late-alarm-gives-errors-of-space.md) | A failed cut's late alarm gave clients `database space exceeded` | fixed |
 | [operators-run-cannot-repeat-its-cut](operators-run-cannot-repeat-its-cut.md) | The operator's fault run could not repeat a cut that had been made | fixed |
 | [backup-lacks-granted-leases](backup-lacks-granted-leases.md) | A backup from before the cut lacked leases that Swapline had granted | fixed |
+| [user-who-changes-roles-is-denied](user-who-changes-roles-is-denied.md) | Before the cut, a user who changed roles was denied, and reads failed | fixed |
+| [dead-keep-alives-cost-live-leases](dead-keep-alives-cost-live-leases.md) | Before the cut, keep-alives of dead leases cost others their live ones | fixed |
