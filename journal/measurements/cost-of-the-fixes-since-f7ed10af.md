@@ -20,3 +20,25 @@ That is 70,000 requests a second on five replicas, through a swap of 1.2 GB. Eve
 
 A write takes about 1 ms longer. That is probably [the log's second sync](../bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md), which was not measured alone, and has since been undone.
 The other figures' ranges overlap. The three fleets were not run, and their disk was the limit before, so they may hold fewer machines.
+
+## With the mark synced beside the next batch
+
+f7ed10af and c54a7f96 ran in turn in the same way, and then with `--catch-up 30s --scene kubernetes --seed 45104`. Every run passed its gates, with no wrong answer.
+
+| The brief's load | f7ed10af | c54a7f96 |
+|---|---|---|
+| Steady write p99, ms | 14.8, 7.42, 6.66 | 7.94, 8.06, 7.42 |
+| Write p99 from the return, ms | 9.22, 8.06, 8.45 | 10.2, 9.98, 9.98 |
+| Longest read from the return, ms | 26, 28, 44 | 25, 28, 38 |
+| Catch-up, s | 0.97, 0.99, 1.07 | 0.89, 0.94, 0.96 |
+| The device's writes a second | 9,765, 10,148, 10,214 | 14,071, 14,274, 14,145 |
+
+| Kubernetes, 250,000 machines | f7ed10af | c54a7f96 |
+|---|---|---|
+| Held | 3 of 3 | 3 of 3 |
+| Steady write p99, ms | 67.6, 15.4, 22.5 | 22.5, 26.1, 17.4 |
+| Write p99 from the return, ms | 113, 31.7, 26.1 | 39.9, 38.9, 36.9 |
+| Catch-up, s | 10.5, 4.68, 4.60 | 5.32, 4.77, 4.81 |
+
+In f7ed10af's first run of each load, the host kept its processors waiting longest. By the other two, writes in a swap are a fifth to a third slower at p99, and the device takes 40% more writes under the brief's load.
+The fixes were not timed apart. The proxied and direct fleets were not run, and nor was a migration with users, whose writes now take more commits on etcd.
