@@ -142,7 +142,7 @@ func TestARetriedCampaignKeepsItsKeyWhenTheFirstCallsPutComesLate(t *testing.T) 
 }
 
 // Promises: lock-2.
-func TestARetriedCampaignWinsThoughTheFirstCallArrivesAfterIt(t *testing.T) {
+func TestACampaignWhoseKeyIsTakenBackWritesNoKeyAgain(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	n, client := h.Node(0), h.client(h.Node(0))
 	first, elections := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), v3electionpb.NewElectionClient(n.Conn())
@@ -156,7 +156,7 @@ func TestARetriedCampaignWinsThoughTheFirstCallArrivesAfterIt(t *testing.T) {
 	leave()
 	<-client.Watch(h.ctx, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
 	h.expect("resign", first.Resign(h.ctx), nil)
-	h.expect("win", <-won, nil)
+	h.expectDisplaced(client, "e/", <-won)
 }
 
 // Promises: lock-1, lock-2.

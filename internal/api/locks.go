@@ -48,6 +48,9 @@ var (
 	errNoLeaderKey    = status.Error(codes.Unknown, `"leader" field must be provided`)
 )
 
+// errDisplaced leaves it to the client to queue again. The call must not: its client may have left unheard.
+var errDisplaced = status.Error(codes.Aborted, "swapline: the call has lost its place in the queue; ask again")
+
 type lockService struct {
 	v3lockpb.UnimplementedLockServer
 	v3electionpb.UnimplementedElectionServer
@@ -90,16 +93,9 @@ func (s lockService) hold(ctx context.Context, request proto.Message, handler fu
 
 func (s lockService) Lock(ctx context.Context, request *v3lockpb.LockRequest) (reply *v3lockpb.LockResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		for again := false; ; again = true {
-			c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, IgnoreValue: true}, errSessionExpired)
-			reply = &v3lockpb.LockResponse{Header: header, Key: c.key.GetKey()}
-			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
-				return errSessionExpired
-			}
-			if !errors.Is(err, errSessionExpired) || !s.displaced(ctx, c) && !s.takenBack(ctx, c) || ctx.Err() != nil {
-				return err
-			}
-		}
+		c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, IgnoreValue: true}, errSessionExpired)
+		reply = &v3lockpb.LockResponse{Header: header, Key: c.key.GetKey()}
+		return err
 	})
 	return reply, err
 }
@@ -111,16 +107,9 @@ func (s lockService) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest
 
 func (s lockService) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest) (reply *v3electionpb.CampaignResponse, err error) {
 	err = s.hold(ctx, request, func() error {
-		for again := false; ; again = true {
-			c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
-			reply = &v3electionpb.CampaignResponse{Header: header, Leader: c.key}
-			if again && errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
-				return errNotLeader
-			}
-			if !errors.Is(err, errNotLeader) || !s.displaced(ctx, c) {
-				return err
-			}
-		}
+		c, header, err := s.contend(ctx, request.Name, &pb.PutRequest{Lease: request.Lease, Value: request.Value}, errNotLeader)
+		reply = &v3electionpb.CampaignResponse{Header: header, Leader: c.key}
+		return err
 	})
 	return reply, err
 }
@@ -202,7 +191,7 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 	})
 }
 
-// contend puts the caller's key, and returns once it is the oldest. It fails with lost if the key goes meanwhile.
+// contend puts the caller's key, and returns once it is the oldest. It fails with lost or errDisplaced if the key goes meanwhile.
 // rewrite is the put, less its key, for a key that is there already.
 func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRequest, lost error) (contender, *pb.ResponseHeader, error) {
 	lease, private := rewrite.Lease, rewrite.Lease == 0
@@ -242,6 +231,9 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 		case <-time.After(contenderWriteTimeout):
 		}
 	}
+	if errors.Is(err, lost) && s.displaced(ctx, c) {
+		err = errDisplaced
+	}
 	return c, header, err
 }
 
@@ -268,7 +260,7 @@ func (c *contender) older() *pb.RangeRequest {
 }
 
 // takenBack reports whether a key that has gone went as in a withdrawal: written again, and then deleted behind an older key.
-// An earlier call with the same lease does that if its replica is slow. A key that was unlocked must not come back.
+// An earlier call with the same lease does that if its replica is slow.
 func (s lockService) takenBack(ctx context.Context, c contender) bool {
 	rewritten, older := false, c.older()
 	err := s.follow(ctx, &pb.WatchCreateRequest{Key: c.key.Key, StartRevision: c.putAt + 1}, func(event *mvccpb.Event) bool {
@@ -335,7 +327,10 @@ func (s lockService) advance(ctx context.Context, c contender, stage state.CallS
 // displaced reports whether a key went because the call seemed dead: this replica was away when its turn
 // came, or another call with its lease arrived later and then failed.
 func (s lockService) displaced(ctx context.Context, c contender) bool {
-	return c.id != 0 && errors.Is(s.advance(ctx, c, state.CallWaits), state.ErrWithdrawn)
+	if c.id == 0 {
+		return s.takenBack(ctx, c)
+	}
+	return errors.Is(s.advance(ctx, c, state.CallWaits), state.ErrWithdrawn)
 }
 
 // confirmCaller returns the revision, if the caller is still there after a read round. A put cannot be called back,

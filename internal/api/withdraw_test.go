@@ -10,6 +10,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -82,8 +84,8 @@ type queue struct {
 	granted chan error
 }
 
-func startQueue(t *testing.T) queue {
-	h := start(t, cluster.Options{Size: 1})
+func startQueue(t *testing.T, flags ...string) queue {
+	h := start(t, cluster.Options{Size: 1, Flags: flags})
 	client := h.client(h.Node(0))
 	locks, lease := v3lockpb.NewLockClient(client.ActiveConnection()), int64(must(client.Grant(h.ctx, 600)).ID)
 	held := must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")}))
@@ -100,16 +102,29 @@ func (q queue) expectNoLock() {
 }
 
 // Promises: lock-2.
-func TestALockWaiterWhoseKeyIsTakenBackQueuesAgain(t *testing.T) {
-	q := startQueue(t)
+func TestALockWaiterWhoseKeyIsTakenBackIsToldSo(t *testing.T) {
+	t.Run("newest version", func(t *testing.T) { startQueue(t).takeTheKeyBack() })
+	t.Run("version 4", func(t *testing.T) { startQueue(t, holdFourth).takeTheKeyBack() })
+}
+
+func (q queue) takeTheKeyBack() {
 	late, leave := context.WithCancel(q.ctx)
 	go func() { _, _ = q.locks.Lock(late, q.request) }()
 	q.expect("wait", q.Node(0).WaitMetric(q.ctx, "swapline_watchers", 2), nil)
 	leave()
 	q.expectOnlyTheHolder(q.client)
 	must(q.client.Delete(q.ctx, q.held))
-	if q.expect("the waiter", <-q.granted, nil); must(q.client.Get(q.ctx, q.key)).Count == 0 {
-		t.Error("it holds without a key")
+	q.expectDisplaced(q.client, "l/", <-q.granted)
+}
+
+// expectDisplaced checks that the last call in a queue has failed, and has not put its key back.
+func (h harness) expectDisplaced(client *clientv3.Client, prefix string, err error) {
+	h.t.Helper()
+	if status.Code(err) != codes.Aborted || !strings.Contains(err.Error(), "lost its place") {
+		h.t.Errorf("the waiter got the error %v", err)
+	}
+	if left := must(client.Get(h.ctx, prefix, clientv3.WithPrefix())).Kvs; len(left) > 0 {
+		h.t.Errorf("its key is back: %v", left)
 	}
 }
 
@@ -205,7 +220,7 @@ func TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing(t *testing.T) {
 	}
 }
 
-func TestAWaiterWhoseTurnLapsedInACutQueuesAgain(t *testing.T) {
+func TestAWaiterWhoseTurnLapsedInACutWritesNoKeyAgain(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true})
 	client, cutOff := h.client(must(h.Leader(h.ctx))), h.follower()
 	holder, won := concurrency.NewMutex(must(concurrency.NewSession(client)), "l"), make(chan error, 1)
@@ -218,8 +233,7 @@ func TestAWaiterWhoseTurnLapsedInACutQueuesAgain(t *testing.T) {
 	h.expect("lock behind its key", holder.Lock(h.ctx), nil)
 	h.Heal()
 	h.expect("unlock again", holder.Unlock(h.ctx), nil)
-	h.expect("win", <-won, nil)
-	h.expectOnlyTheHolder(client)
+	h.expectDisplaced(client, "l/", <-won)
 }
 
 // Promises: lock-2.

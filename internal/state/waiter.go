@@ -107,7 +107,7 @@ func (u *update) lapse(v *version, calls []call, created int64) error {
 	return u.displace(v, calls)
 }
 
-// displace deletes a key whose calls seem dead. One that is not learns of that at its next stage, and can queue again.
+// displace deletes a key whose calls seem dead. One that is not learns of that at its next stage, and tells its client.
 func (u *update) displace(v *version, calls []call) error {
 	if err := u.bar(calls...); err != nil {
 		return err

@@ -13,7 +13,7 @@ The leader deletes a key that has been the oldest for 10 s while all of its call
 
 **Not chosen:** a replica withdraws its calls when it starts. It may never start, and cannot know which of them had won.
 
-**Cost.** Two more log entries for a call that waits, of which one delays the handover. A waiter whose replica is cut off for 10 s of its turn loses its place, and queues again.
+**Cost.** Two more log entries for a call that waits, of which one delays the handover. A waiter whose replica is cut off for 10 s of its turn loses its place, and [fails](displaced-call-wrote-its-key-again.md).
 A replica that dies between a commit and its next step, whether that is the reply or the note that the call waits, leaves an unknown outcome, as for any write.
 
-**Tests.** `TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing`, `TestAWaiterWhoseTurnLapsedInACutQueuesAgain`, `TestATurnLapsesOnlyIfEveryCallStillWaits`.
+**Tests.** `TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing`, `TestAWaiterWhoseTurnLapsedInACutWritesNoKeyAgain`, `TestATurnLapsesOnlyIfEveryCallStillWaits`.

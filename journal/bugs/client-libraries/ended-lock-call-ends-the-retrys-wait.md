@@ -1,6 +1,6 @@
 # A Lock call that had ended failed its own retry
 
-**Status:** fixed.
+**Status:** the fix below has been [replaced](displaced-call-wrote-its-key-again.md). The retry can still fail, but with an error that is true.
 
 **Found by** a model-run test of clients and connectors.
 
@@ -14,4 +14,4 @@
 
 **Cost.** The waiter loses its place, and still fails if that history has been compacted. From cluster version 5 [the retry keeps its key](retried-campaign-loses-its-key.md), in a campaign too.
 
-**Tests.** `TestALockWaiterWhoseKeyIsTakenBackQueuesAgain`.
+**Tests.** `TestALockWaiterWhoseKeyIsTakenBackIsToldSo`.

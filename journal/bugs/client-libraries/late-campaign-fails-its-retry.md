@@ -1,6 +1,6 @@
 # A Campaign call that arrived after its retry made that fail
 
-**Status:** fixed.
+**Status:** the fix below has been [replaced](displaced-call-wrote-its-key-again.md). The retry can still fail, but with an error that is true.
 
 **Found by** a model-run test of earlier fixes to locks.
 
@@ -12,4 +12,4 @@
 
 **Cost.** The retry loses its place in the queue. Leaving the key would keep it, but also the key of a waiter that asked again and then gave up.
 
-**Test.** `TestARetriedCampaignWinsThoughTheFirstCallArrivesAfterIt`.
+**Test.** `TestACampaignWhoseKeyIsTakenBackWritesNoKeyAgain`.
