@@ -6,7 +6,8 @@ import "time"
 // next renewal, so a machine that has reconnected would otherwise count twice, and its old half would not look silent.
 type formerConnections map[uint32]bool
 
-// noteDeparture needs t.mu. A connection is given up if one of its leases has moved or run out, and it has renewed none since.
+// noteDeparture needs t.mu. A connection is given up if one of its leases has moved, and it has renewed none since.
+// A lease that runs out shows nothing, since live machines let that happen too.
 func (t *Timers) noteDeparture(client uint32) {
 	if len(t.former) > 2*len(t.running.timers)+leastSilent {
 		named := formerConnections{}

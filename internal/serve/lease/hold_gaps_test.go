@@ -2,10 +2,12 @@ package lease
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -90,5 +92,41 @@ func TestAThirdOfAFleetExpiresThoughHalfHaveOnlyLongLeases(t *testing.T) {
 		f.run(fleetSize, fleetTTL)
 		f.run(fleetSize-dead, 2*fleetTTL)
 		f.expect(machines-dead, false)
+	})
+}
+
+// letLeasesRunOut has so many further connections each renew a lease of an hour, and then let a brief one run out, in turn.
+func (f *fleet) letLeasesRunOut(count int64) {
+	f.addLongLeases(count)
+	for client := int64(fleetSize + 1); client <= fleetSize+count; client++ {
+		f.grant(client+count, 2)
+		f.apply(state.KeepAlives([]state.KeepAlive{{ID: client + count, Client: uint32(client)}}))
+		if client%(leastSilent/2) == 0 {
+			f.run(fleetSize, fleetTTL)
+		}
+	}
+	f.run(fleetSize, fleetTTL)
+	f.expect(int(fleetSize+count), false)
+}
+
+// Promises: access-19.
+func TestAThirdOfAFleetExpiresThoughTheRestHaveLetLeasesRunOut(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.letLeasesRunOut(2 * fleetSize)
+		f.run(0, 2*fleetTTL)
+		f.expect(2*fleetSize, false)
+	})
+}
+
+// Here the further connections are those that the fleet's programs had before they restarted.
+func TestAFleetThatHasAbandonedLongLeasesIsHeld(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.letLeasesRunOut(fleetSize)
+		f.run(0, 2*fleetTTL)
+		var err error
+		if lost := 2*fleetSize - f.leases(); lost > 0 {
+			err = fmt.Errorf("%d leases have ended", lost)
+		}
+		knownbug.Fails(f.t, err)
 	})
 }

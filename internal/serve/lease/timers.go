@@ -192,9 +192,6 @@ func (t *Timers) Run(ctx context.Context) {
 // restart needs t.mu.
 func (t *Timers) restart(change state.LeaseChange, now time.Duration, renewed bool) {
 	if change.TTL == 0 {
-		if last, ok := t.running.get(change.ID); ok && last.holder.client != 0 && last.overdue(now) {
-			t.noteDeparture(last.holder.client)
-		}
 		t.running.remove(change.ID)
 		return
 	}

@@ -27,3 +27,4 @@
 | [third-of-a-fleet-started-a-hold](third-of-a-fleet-started-a-hold.md) | The death of a third of a fleet started an automatic hold | fixed |
 | [hold-ended-without-machines-that-were-not-due](hold-ended-without-machines-that-were-not-due.md) | An automatic hold ended with much of the fleet still out | fixed |
 | [short-lease-has-no-margin-at-a-muted-endpoint](short-lease-has-no-margin-at-a-muted-endpoint.md) | With a password or at a read replica, a lease of 3 s barely outlives a muted endpoint | open |
+| [ended-leases-hid-live-machines](ended-leases-hid-live-machines.md) | Leases that ran out hid live machines from the automatic hold | fixed, with a gap left open |

@@ -7,7 +7,7 @@
 **Cause.** The census guessed which connections were former ones: for each that was heard or silent, it left out one that was not yet due. Those were live machines with long leases.
 The same guess missed a fleet that had reconnected twice.
 
-**Fix.** A connection is left out only on evidence: one of its leases has moved to another connection or run out, and it has renewed none since.
+**Fix.** A connection is left out only on evidence: one of its leases has moved to another connection (or, [at first](ended-leases-hid-live-machines.md), run out), and it has renewed none since.
 That way had been turned down because a restart forgets the moves. But the file names each lease's first connection, so the first renewal after a restart shows the move again.
 A restarted voter also takes each lease's connection from the leader, with its timer, in fields that earlier releases ignore.
 
