@@ -211,12 +211,23 @@ func TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testi
 }
 
 func TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing(t *testing.T) {
-	d := startDeparture(t)
-	d.expect("unlock", d.holder.Unlock(d.ctx), nil)
-	d.cutOff.Kill()
-	d.expect("lock behind its key", d.holder.Lock(d.ctx), nil)
-	if must(d.client.TimeToLive(d.ctx, d.waiter.Lease())).TTL <= 0 {
-		t.Error("the key held until its lease ended")
+	const limit = 15 * time.Second // the manual's 10 s, and the leader's time to notice the turn and its end
+	for name, restarts := range map[string]bool{"it stays dead": false, "it restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			d := startDeparture(t, patientVoters...) // a new leader would count from the start
+			d.expect("unlock", d.holder.Unlock(d.ctx), nil)
+			soon, cancel := context.WithTimeout(d.ctx, limit)
+			defer cancel()
+			d.cutOff.Kill()
+			if restarts {
+				d.Heal()
+				d.expect("start", d.cutOff.Start(), nil)
+			}
+			d.expect("lock behind its key", d.holder.Lock(soon), nil)
+			if must(d.client.TimeToLive(d.ctx, d.waiter.Lease())).TTL <= 0 {
+				t.Error("the key held until its lease ended")
+			}
+		})
 	}
 }
 

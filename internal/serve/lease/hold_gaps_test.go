@@ -120,13 +120,26 @@ func TestAThirdOfAFleetExpiresThoughTheRestHaveLetLeasesRunOut(t *testing.T) {
 
 // Here the further connections are those that the fleet's programs had before they restarted.
 func TestAFleetThatHasAbandonedLongLeasesIsHeld(t *testing.T) {
-	withFleet(t, func(f *fleet) {
-		f.letLeasesRunOut(fleetSize)
-		f.run(0, 2*fleetTTL)
-		var err error
-		if lost := 2*fleetSize - f.leases(); lost > 0 {
-			err = fmt.Errorf("%d leases have ended", lost)
-		}
-		knownbug.Fails(f.t, err)
-	})
+	for name, c := range map[string]struct {
+		abandon    func(*fleet, int64)
+		long, left int64
+	}{
+		"with brief ones": {(*fleet).letLeasesRunOut, fleetSize, 0},
+		"once":            {(*fleet).addLongLeases, fleetSize, 0},
+		"twice":           {(*fleet).addLongLeases, 2 * fleetSize, 0},
+		"most go silent":  {(*fleet).addLongLeases, fleetSize, fleetSize * 46 / 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFleet(t, func(f *fleet) {
+				c.abandon(f, c.long)
+				f.run(fleetSize, fleetTTL)
+				f.run(c.left, 2*fleetTTL)
+				var err error
+				if lost := int(fleetSize+c.long) - f.leases(); lost > 0 {
+					err = fmt.Errorf("%d leases have ended", lost)
+				}
+				knownbug.Fails(f.t, err)
+			})
+		})
+	}
 }
