@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
@@ -38,8 +37,6 @@ type inlets struct {
 	node *Node
 	// newest maps each peer's ID to the newest *inlet from it.
 	newest sync.Map
-	// displaced is the Boot of the last copy that has lost its link to its original.
-	displaced atomic.Uint64
 }
 
 // inlet returns the newest link from a peer, or nil.
@@ -113,37 +110,8 @@ func (in *inlet) sighting() peer.Sighting {
 // closes its link before it greets again, so an answer on the old link is another's, even under
 // the same Boot, which a machine that was cloned with its memory has.
 func (ins *inlets) hasTwin(ctx context.Context, id uint64, hello greeting) bool {
-	if hello.Boot != 0 && hello.Boot == ins.displaced.Load() && !ins.atListedAddress(id, hello) {
-		return true // a probe could still go to the copy
-	}
 	in := ins.node.inlet(id)
-	alive := in != nil && (in.hello.Boot != hello.Boot || !hello.CatchUp) && ins.node.prober.provesAlive(ctx, in, twinTimeout+2*in.conn.RoundTrip())
-	if alive && ins.displaces(hello, in) {
-		ins.displaced.Store(in.hello.Boot)
-		return false
-	}
-	return alive
-}
-
-// displaces reports whether the process that greets is the original, and the one with the link a copy that has promised nothing.
-// That one is told of its twin when it greets again.
-func (ins *inlets) displaces(hello greeting, in *inlet) bool {
-	id := in.conn.Remote.Member
-	return ins.atListedAddress(id, hello) && ins.mayBeIdleCopy(in, ins.node.peers.recent(health.ReportLifetime)[id].report)
-}
-
-// mayBeIdleCopy reports whether an unproven process runs away from its member's address, and has saved nothing since its start.
-func (ins *inlets) mayBeIdleCopy(in *inlet, last report) bool {
-	return last.Unproven && last.Counter == in.hello.Counter && !ins.atListedAddress(in.conn.Remote.Member, in.hello)
-}
-
-func (ins *inlets) atListedAddress(id uint64, hello greeting) bool {
-	known := ins.node.peers.membership.Load()
-	if known == nil {
-		return true
-	}
-	listed, _ := findMember(known.members, id)
-	return peer.Overlap(listed.PeerURLs, hello.PeerURLs)
+	return in != nil && (in.hello.Boot != hello.Boot || !hello.CatchUp) && ins.node.prober.provesAlive(ctx, in, twinTimeout+2*in.conn.RoundTrip())
 }
 
 var errBadFrame = errors.New("malformed frame on a raft link")
@@ -189,9 +157,7 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 	case err != nil:
 		return err
 	case m == nil:
-		if !n.inlets.mayBeIdleCopy(in, r) { // whose counter would make the original look rolled back
-			n.witness.Record(from, in.hello.Boot, r.Counter)
-		}
+		n.witness.Record(from, in.hello.Boot, r.Counter)
 		if r.Counter > in.hello.Counter && !in.advanced.Swap(true) {
 			n.drive(n.greeter.saveEvidence) // the first word of a run does not wait for a tick
 		}

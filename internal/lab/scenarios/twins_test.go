@@ -7,9 +7,13 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -54,7 +58,7 @@ func (s *stage) turnAwayAClone() {
 	s.allServe(members...)
 }
 
-// To the third voter, the copy is the original's volume on another machine, until the original is back.
+// To the third voter, the copy is the original's volume on another machine.
 func TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff(t *testing.T) {
 	s := start(t, 3)
 	original, others := s.roles()
@@ -67,7 +71,20 @@ func TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff(t *testing.T) {
 	s.run(mistaken)
 	s.awaitLog(third, "swapline resume --data-dir")
 	s.Heal()
-	s.put(third, "later", "yes")
+	var fault error
+	s.eventually("one of the two gives way", func() error {
+		if log := original.Log(); strings.Contains(log, "rolled back") || strings.Contains(log, "another process with this member's ID") {
+			fault = errors.New("the original has given way, so the cluster waits for an operator")
+			return nil
+		}
+		_, err := s.tryPut(third, &pb.PutRequest{Key: []byte("later")})
+		return err
+	})
+	knownbug.Fails(t, fault)
+
+	s.resume(third)
+	s.expect("saved", "yes", mistaken, third)
+	s.rotateVolumes(original, mistaken)
 	s.whole(s.Nodes()...)
 	s.expect("saved", "yes", s.Nodes()...)
 }

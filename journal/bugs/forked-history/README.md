@@ -7,7 +7,7 @@
 | Entry | About | Status |
 |---|---|---|
 | [clone-with-memory-keeps-its-id](clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original | fixed |
-| [copy-displaces-its-original](copy-displaces-its-original.md) | A copy of a voter's volume displaced its original | fixed |
+| [copy-displaces-its-original](copy-displaces-its-original.md) | A copy of a voter's volume displaced its original | open |
 | [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | fixed |
 | [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
 | [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | open in part |

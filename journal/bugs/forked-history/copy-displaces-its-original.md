@@ -1,6 +1,6 @@
 # A copy of a voter's volume displaced its original
 
-**Status:** fixed.
+**Status:** open. The fix below was undone.
 
 **Found by** an earlier model-run test. It was a known issue.
 
@@ -12,6 +12,9 @@
 
 **A failed try.** At first the copy only lost its link. The third voter's probes still went to the copy, so the original seemed dead when the copy greeted again, and 2 of 8 runs hung. A displaced run is now remembered and turned away.
 
-**Cost.** None. A copy that has followed a confirmed leader still wins, and the original then heals.
+**Why it was undone.** A model-run test of the fix, 9e85bc4c, lost an acknowledged write. A voter had really moved, on an image of its volume, while the third voter was down. It saved a write and rebooted, and then its old machine started again.
+By the third voter's old list, the moved voter was an idle copy, so the stale original displaced it. "Nothing since its start" says nothing of earlier runs. The old bug only makes the cluster wait.
 
-**Test.** `TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` (lab/scenarios).
+**Left to try.** Displace a process only if its log and term are not ahead of the other's.
+
+**Test.** `TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` (lab/scenarios) is expected to fail.
