@@ -12,7 +12,8 @@
 | [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | still fails, with a true error |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | open in part |
-| [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | fixed |
+| [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | open in part |
+| [sync-keeps-a-cut-off-read-replica](sync-keeps-a-cut-off-read-replica.md) | Endpoint sync kept a client at a read replica that was cut off | fixed |
 | [member-list-refused-at-a-healthy-read-replica](member-list-refused-at-a-healthy-read-replica.md) | MemberList was refused at the last fit read replica | fixed |
 | [node-reads-did-not-fail-over](node-reads-did-not-fail-over.md) | Node's reads failed when one of its three endpoints was cut off | fixed |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
