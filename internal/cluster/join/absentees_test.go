@@ -1,11 +1,13 @@
 package join
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"strings"
 	"testing"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -124,4 +126,39 @@ func TestWhoHasNotShownAllThatItMayHaveIsAwaited(t *testing.T) {
 			t.Errorf("%s: got %s (%v), want %s", name, got.step, got.why, row.want)
 		}
 	}
+}
+
+// foundsWithoutB returns an error if a's accepted disk founds a cluster alone, and nil if it waits for the member b.
+func foundsWithoutB(t *testing.T, disk trait) error {
+	t.Helper()
+	got := decide(among(both(accepted(9), lists("a"), told(datadir.Absentees{GiveUp: []string{"c"}}), disk), nil, nil))
+	if got.step == stepFound {
+		return errors.New("a cluster starts, though the member b is neither heard nor given up")
+	}
+	if !strings.Contains(fmt.Sprint(got.why), `"b"`) {
+		t.Fatalf("got %s (%v), want a wait for b", got.step, got.why)
+	}
+	return nil
+}
+
+// Promises: restore-3.
+func TestSurvivorAtAnotherMembersAddressWaitsForThatMember(t *testing.T) {
+	at := func(host string) trait {
+		return func(s *situation) { s.PeerURLs, s.Founders["a"] = []string{urlOf(host)}, []string{urlOf(host)} }
+	}
+	if err := foundsWithoutB(t, at("unused")); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Fails(t, foundsWithoutB(t, at("b")))
+}
+
+// Promises: restore-3.
+func TestRemovedMembersDiskWaitsForTheOnlyMemberLeft(t *testing.T) {
+	leaving := func(names ...string) trait {
+		return func(s *situation) { s.file.members = asMembers(listOf(names...)) }
+	}
+	if err := foundsWithoutB(t, leaving("b", "c")); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Fails(t, foundsWithoutB(t, leaving("b")))
 }

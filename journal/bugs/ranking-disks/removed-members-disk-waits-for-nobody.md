@@ -1,0 +1,13 @@
+# A removed member's disk does not wait for the only member left
+
+**Status:** open.
+
+**Found by** a model's reading, and then shown on real processes.
+
+**How it showed.** n2 was removed from a cluster of two, and n1 took a write and stopped. n2's disk was accepted with no `--give-up`, and started a cluster without the write. Removed from a cluster of three, it waited for both others.
+
+**Cause.** `leftOut` waits for nobody if the disk lists one started member. It takes that member for the disk's own, which may have a new name and address.
+
+**Fix.** None has been tried. `accept` could keep the disk's former member ID, so that only that member is excused. Comparing names would make a renamed sole voter wait for itself.
+
+**Test.** `TestRemovedMembersDiskWaitsForTheOnlyMemberLeft` (join) is expected to fail.

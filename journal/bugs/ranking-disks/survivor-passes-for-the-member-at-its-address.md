@@ -1,0 +1,13 @@
+# `accept` skips a member whose address a survivor has taken
+
+**Status:** open.
+
+**Found by** a model-run test of [the fix to `--wait-for`](wait-for-takes-any-founder.md).
+
+**How it showed.** On real processes, n2 had a write that n3 lacked. n3 was accepted with `--give-up n1`, and started alone at n2's peer URL. The cluster started without the write. At an unused address, n3 waited for n2.
+
+**Cause.** `leftOut` excuses a listed member if any founder has its peer URL. An empty replacement there stands for a lost disk, but another member's disk says nothing of it.
+
+**Fix.** None has been tried. The address could count only for a founder that is empty, or has the disk that had that URL. Founders already report that, as `Moved`.
+
+**Test.** `TestSurvivorAtAnotherMembersAddressWaitsForThatMember` (join) is expected to fail.
