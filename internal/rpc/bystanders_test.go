@@ -17,6 +17,7 @@ import (
 	testpb "google.golang.org/grpc/interop/grpc_testing"
 
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
@@ -62,6 +63,24 @@ func TestAWaitForTheOversizePlaceClosesNoOtherConnection(t *testing.T) {
 		if time.Sleep(20 * time.Millisecond); f.sweepThrice() > 0 {
 			t.Fatal("a slow reader that is in nobody's way was disconnected")
 		}
+	}
+}
+
+// A sweep is held up until just before the next is due. The client has then had no time to read.
+func TestASweepThatIsLateDoesNotShortenAReadersTime(t *testing.T) {
+	pool := memory.NewPool(bystandersPool)
+	f := start(t, setup{Options: Options{Memory: pool}, service: service{unary: buildsOversize}})
+	f.raw(noWindow).call(unaryPath, asking(bystandersPool))
+	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
+	var read time.Time
+	f.eachConn(func(c *conn) {
+		wantOversize(t, pool)
+		time.Sleep(wait.UntilBeat(sweepPeriod) + sweepPeriod*3/4)
+		c.moved, read = minProgress, time.Now()
+	})
+	waittest.Until(t, "the reader to be closed", func() bool { return testutil.ToFloat64(f.metrics.stalledConns) > 0 })
+	if idle := time.Since(read); idle < sweepPeriod*3/4 {
+		t.Errorf("it was taken for stalled %v after it last read", idle)
 	}
 }
 

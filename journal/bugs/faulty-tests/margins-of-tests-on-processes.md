@@ -71,3 +71,10 @@ These failed only on full cores, and are unchanged. A host that takes a processo
 The planned switch of regions takes 20 to 26 s of its 60 on two cores, and up to 45 on full ones.
 
 One full run after these changes passed all 575. The stop then took 23.9 s, and the revocation 0.7 s.
+
+## Three run alone
+
+Four cores of a virtual machine are not a test's own: they slow down when the others are busy. In one full run the starved leader's test gave up 3,705 leases, and the crowd that reads one large value lost a connection.
+Those two and the fleet that lists now run after the rest, one at a time (`.ci/lone-tests`). Their limits and loads are unchanged.
+
+That is no fix, and CI is gentler by it. [The starved leader](../../../docs/known-issues.md#a-starved-leader-costs-short-leases) has a test that is expected to fail. The other two's failures on full cores have none yet.

@@ -35,3 +35,4 @@
 | [lists-of-a-partial-file-are-not-charged](lists-of-a-partial-file-are-not-charged.md) | The list of a partial file's changes was outside the budget, and files passed their limit | fixed |
 | [limit-changes-the-order-of-ties](limit-changes-the-order-of-ties.md) | A limit changes the order of ties in a long sorted range | open |
 | [small-read-refused-beside-large-puts](small-read-refused-beside-large-puts.md) | A small read failed beside its client's large puts | fixed |
+| [late-sweep-takes-a-reader-for-stalled](late-sweep-takes-a-reader-for-stalled.md) | After a late sweep, a steady reader was taken for stalled | fixed |
