@@ -4,28 +4,29 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 
 ## Bugs, as of 2027-01-09
 
-Of 91 known cases, 88 have fixes. Left are the dark endpoint, an expired token that ends a Go client's watches, and `REFUSED_STREAM` among large writes.
-Model-run testers made 46 more finds, many of them in the fixes, and 12 of those are open. The [known issues](../docs/known-issues.md) have 68 entries, nine with no test. The later sections here describe the fourth release.
+Of 91 known cases, 90 have fixes. Left is the dark endpoint, which is argued to be a limit. The expired token's case passes, but only for logins that were not made in Go.
+The latest model-run testers made 34 finds, eleven of them faults that fixes had brought. Seven are open, in whole or in part. The [known issues](../docs/known-issues.md) have 56 entries, each with a test. The later sections here describe the fourth release.
 
 Next, worst first:
 
-1. **Losses and wrong answers with a fix left to try.**
-   A bumped restore of etcd: `migrate/diverge.go` excuses missing keys below the floor, though etcd's raft index went back.
-   TimeToLive before a cut: etcd's restarted leader says that a lease is gone, and `revert` trusts that too.
-   An unmounted volume: `NoteVolume` reads only the places that `defaultPlaces` chose.
-   [The last 250 ms](bugs/unnoticed-damage/unmarked-batch-is-lost-unnoticed.md), whose fix was undone.
-   Of the older limits, nobody has tried reverted counters, the watch after such a revert, the reverted first voter or corrupted memory.
-2. **Faults that fixes brought.** A third of a fleet starts a hold (`serve/lease/census.go`). Node's reads do not fail over (`wouldShun`). MemberList is refused (`api/discovery.go`).
-   A first bootstrap waits for a volume. Below version 4 a restart counts as a reboot, which breaks write-4 and made both `…AnOldBuild` tests gentler.
-3. **Incomplete fixes.** Nested reads still cost leases, and each step of a job walks its whole request. Repeated deletions of keys that were dead already. A priority returns the lead to a blocked voter. `drain` does not ask whether the others can talk.
-4. **Unsteady tests.** `TestManyShortLeasesOutlastAJobOnAStarvedLeader` failed 1 of 12 runs beside others. `TestRepliesOfAFloodOfWritesAllArrive` fails on full cores. [The test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md) failed once.
-5. **No tester has tried** the list of calls on a lock's key (71abf3f8, also not in a mixed cluster), the last fixes of founding (48fb5b0d, 4602858b), those for grpc-proxy, or Node's `DataLoss`.
-   Unreviewed changes of tests: 65a2422e, e7a6889a, and two lock tests in 71abf3f8.
-6. **Kinds that are not fixed as kinds.** Calls have no single door, and the test that walks them leaves out the memory budget and status pages. `accept`, promotions and restores each decide who has been heard.
-   CI lacks etcd 3.5.0, which differed in deletions at its floor in one run. Of the older suspicions, the slow swaps, the gentler gates and scenarios under the race detector are untouched.
-7. **The cases** were each run with their fix, and not all together on the last commit. Three cases of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
+1. **Unsteady tests,** since one can fail a whole run of CI. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` [depends on the processor's speed](bugs/long-commands/steps-crowd-out-keepalives.md). It and two others [now run alone](bugs/faulty-tests/margins-of-tests-on-processes.md#three-run-alone), which is no fix.
+   `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` failed once, and in none of 388 more runs. So did [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md), and in none of 487. Neither cause is known.
+2. **Losses and wrong answers with a fix left to try.** Each one's entry names that fix.
+   `accept` skips [a member whose address a survivor has](bugs/ranking-disks/survivor-passes-for-the-member-at-its-address.md), and [the only member left](bugs/ranking-disks/removed-members-disk-waits-for-nobody.md). It ranks forked disks by length after a compaction.
+   [A volume that is reverted after a run elsewhere](bugs/forked-history/idle-run-elsewhere-leaves-no-trace.md). [Two leaders of an election](bugs/client-libraries/withdrawal-gives-go-election-two-leaders.md) below version 5.
+   Reverted counters and the watch after such a revert have [ideas that nobody has built](decisions/membership/epochs.md).
+3. **Open, with no entry or test.** A read replica whose volume is not mounted counts as heard in a recovery, which can lose its writes. The runbook only warns of that.
+   A Lock or Campaign retry that its own first call overtakes fails with `Aborted`. A replica that stops cleanly and then reaches no peer stays a spare endpoint for 15 minutes.
+   On full cores, a bystander's list is refused beside slow lists, and a starved replica can disconnect a reader. With a quota, one step takes 0.8 s for 400,000 puts.
+4. **No tester has tried** the last repairs: 753c9230, c54a7f96, f0e77f5b, e49a9284, and every change of the server from 70d82a29 on. Nor has one tried the new fences of etcd 3.5, or logins before a cut.
+5. **Promises and tests that are weaker than they were.** disk-5 still excepts a last batch that has no write. At version 3, a plain container's restart counts as a reboot. [Several tests are looser](reviews/breaking-the-fixes-since-f7ed10af.md#tests-that-are-looser).
+6. **Kinds that are not fixed as kinds.** `accept`, promotions and restores each decide who has been heard. Calls have no single door, though tests now walk every method and page.
+   The simulator and `swapline torture` do not yet draw features together. Of the older suspicions, slow swaps, refused writes in a dark zone, cancelled watches, lists at a lagging replica and one user's flood are untouched, as is the limit of 500 ms.
+7. **The cases** were each run with their fix, and not all together on the last commit. Three cases of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict. Cases that mount a fixed path need a fresh `/run`.
 
-[The testers' runs and leads](reviews/breaking-the-fixes-since-f7ed10af.md) and [what the fixes cost](measurements/cost-of-the-fixes-since-f7ed10af.md) have their own pages. The three fleets were not timed.
+Version 5's lists of lock calls changed their format after 44b830e7, which was never released. Its data does not open.
+
+[The testers' runs and leads](reviews/breaking-the-fixes-since-f7ed10af.md) and [what the fixes cost](measurements/cost-of-the-fixes-since-f7ed10af.md) have their own pages. Two of the three fleets were not timed.
 
 ## Machines held
 

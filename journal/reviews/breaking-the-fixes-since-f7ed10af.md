@@ -45,3 +45,42 @@ Each was read by a reviewer who had not written it.
 - `--wait-for` counts a blank founder at that URL as heard. A refrozen etcd 3.5 may be confirmed if its first alarm has left its log.
 - Not run in a mixed cluster: a leader that hears nobody or gets no large packets, and turning a switch back.
 - Not covered: power cuts, disk faults and large files in recorded runs; nginx under faults; a crowd of logins in a long swap; `--etcd-is-gone`; TLS in a migration.
+
+## A second search
+
+Seven more model-run testers, again on a busy machine. Most leads above on losses have since been fixed or listed, and both `…AnOldBuild` tests need no `resume` again.
+
+| Part, and build | Finds | What held |
+|---|---|---|
+| The core, 44b830e7 | 2 | Eight recorded runs with power cuts, disk errors, changes of members and `accept`: 128,922 revisions, 146 faults and 189 swaps. No bug was planted to test the checker |
+| Clients, 44b830e7 | 8 | 24,243 lock calls under faults at version 5. 338,000 events, directly and through proxies. 10,721 gateway calls against etcd |
+| The operator's tools, 44b830e7 | 8 | Four upgrades and ways back under load, twelve recoveries, four migrations with TLS, and 54 config files |
+| Fixes of jobs, disks and versions | 4 | 423 nested transactions against etcd, 97 of them huge, through crashes and an upgrade |
+| Fixes of recovery and migration | 5 | 3,499 rounds of leases through kills of etcd's leader |
+| Fixes for clients, d04b6826 | 4 | No holder of 4,174 lost its key. 200 checks of tokens |
+| The log's mark and stops, f0e77f5b | 1 | Two recorded runs with power cuts, one mixed with f7ed10af. 2,560 puts at stopping replicas, none applied twice |
+
+Two more finds came from following their leads. Eleven of the last four testers' 14 were faults of a fix, and four fixes were undone in part. Each of those had guessed: which process is a copy, which connection is a former one, which replica will be back, and which rights two listings mean.
+
+281 tests on processes ran once under the race detector, which reported no race. Six of them missed a time limit there.
+
+### Tests that are looser
+
+| Test | How |
+|---|---|
+| `TestFullDisk` | The mark can no longer be the first write to meet the full disk |
+| Three tests of upgrades, in 95aadadc | They wait for the voter's first counter before they kill it |
+| `TestShortLeaseOutlastsTransactionsThatNestVeryManyEmptyOnes` | Its last transactions are repeated after `too many requests` |
+| `TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing` | 15 s, where as an expected failure it had 2 s |
+| Three tests of a reconnected fleet | Their leases move between connections. The old loads are expected failures |
+| `TestPromisesHoldThroughAMigrationWithCrashes` | The harsh fault is back, and leases that etcd's deposed leader revokes are excused |
+| `TestARightThatIsRevokedOnEtcdEndsAtOnceBeforeTheCut` | It writes its secret through Swapline. Not reviewed, and nor are the tests that f8bb14ce and 70d82a29 changed |
+
+### Further leads
+
+- With syncs of 400 ms, a stop in a job and a fault at the leader, 243 of 640 puts failed with no effect. Not traced.
+- One read replica whose clock is three days ahead may drop all other listings. Read replicas that advertise one URL overwrite each other's claims.
+- `accept` after a forced promotion may raise the version past the old primary's.
+- A first voter that is reverted to when it was alone may yield to an unregistered standby.
+- A compacted tail of an outside watch is retried for 10 s, while its stream waits.
+- Not covered: the limit of 500 ms, files of several GB, clients under TLS, and the new fields of the lease timers' call in a mixed cluster.
