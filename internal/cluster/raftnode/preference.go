@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,7 +15,7 @@ type preference struct {
 	node *Node
 	// outranked is since when, or zero. The next hand-over is not before rested.
 	outranked, rested time.Time
-	// reached is the voter that has passed a test of its calls since then, if any. The next test is not before retest.
+	// reached is the best voter that has passed a test of its calls since then, if any. The next test is not before retest.
 	reached uint64
 	testing bool
 	retest  time.Time
@@ -23,38 +24,56 @@ type preference struct {
 // review is called inside drive, about once a heartbeat.
 func (p *preference) review(status raft.BasicStatus) {
 	n, now := p.node, time.Now()
-	next := raft.None
+	var candidates []uint64
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
-		next, _ = n.Succession.successor()
+		candidates = p.candidates()
 	}
-	priority, eligible := n.Health.Claim(next)
-	switch preferred := priority > n.Health.Place.Priority && !n.Succession.prioritiesIgnored.Load(); {
-	case !eligible || !preferred && !n.Health.Leaving() || !n.Health.CanElect():
+	next := p.reached
+	if len(candidates) > 0 && n.Health.Leaving() {
+		next = candidates[0]
+	}
+	switch {
+	case len(candidates) == 0 || !n.Health.CanElect():
 		p.outranked = time.Time{}
 	case p.outranked.IsZero():
 		p.outranked, p.reached = now, raft.None
-	case p.reached != next && !n.Health.Leaving():
-		p.test(next)
+	case !slices.Contains(candidates, next):
+		p.test(candidates)
 	case now.Sub(p.outranked) >= outrankedBeats*n.HeartbeatInterval && now.After(p.rested):
 		n.Logger.Info("handing the lead to a preferred voter", "to", hexID(next))
 		p.rested = now.Add(handOverRest * n.ElectionTimeout)
 		n.raft.TransferLeader(next)
+	case next != candidates[0]: // a better one may pass while the hand-over waits
+		p.test(candidates)
 	}
 }
 
-// test finds out whether large writes would reach a voter. It follows well enough without them: see blockage.go.
-func (p *preference) test(voter uint64) {
+// candidates returns the voters that should lead in this one's place, best first.
+func (p *preference) candidates() (voters []uint64) {
+	n := p.node
+	for {
+		next, _ := n.Succession.successor(voters...)
+		priority, eligible := n.Health.Claim(next)
+		preferred := priority > n.Health.Place.Priority && !n.Succession.prioritiesIgnored.Load()
+		if next == raft.None || !eligible || !preferred && !n.Health.Leaving() {
+			return voters
+		}
+		voters = append(voters, next)
+	}
+}
+
+// test finds the first of the voters that large writes would reach. One follows well enough without them: see blockage.go.
+func (p *preference) test(voters []uint64) {
 	if p.testing || time.Now().Before(p.retest) {
 		return
 	}
 	n := p.node
 	p.testing = true
 	n.tasks.Go(func() {
-		passed := n.Network.TakesCalls(n.ctx, voter)
-		n.drive(func() {
-			if p.testing, p.retest = false, time.Now().Add(blockagePause); passed {
-				p.reached = voter
-			}
-		})
+		reached := raft.None
+		if i := slices.IndexFunc(voters, func(id uint64) bool { return n.Network.TakesCalls(n.ctx, id) }); i >= 0 {
+			reached = voters[i]
+		}
+		n.drive(func() { p.reached, p.testing, p.retest = reached, false, time.Now().Add(blockagePause) })
 	})
 }

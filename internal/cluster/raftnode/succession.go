@@ -3,6 +3,7 @@ package raftnode
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -27,12 +28,12 @@ func (s *Succession) IgnorePriorities(ignore bool) { s.prioritiesIgnored.Store(i
 
 // successor returns the voter best placed to lead next, if any: of the fit ones with
 // the highest priority, or else of all, the one whose log goes furthest.
-func (s *Succession) successor() (best uint64, fit bool) {
+func (s *Succession) successor(except ...uint64) (best uint64, fit bool) {
 	n := s.node
 	var match uint64
 	var priority uint16
 	n.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
-		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) {
+		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) || slices.Contains(except, id) {
 			return
 		}
 		rank, _ := n.Health.Claim(id)

@@ -110,3 +110,20 @@ func TestPriorityReturnsNoLeadToAVoterThatGetsNoLargePackets(t *testing.T) {
 	s.SetLinks(s.Others(preferred), []*node{preferred}, cluster.Link{})
 	s.awaitLeaderAmong(preferred)
 }
+
+func TestLeadPassesOverABlockedVoterToTheNextPriority(t *testing.T) {
+	priorities := []int{0, 5, 9}
+	s := layOut(t, cluster.Options{Size: 3, NodeFlags: func(i int) []string { return []string{fmt.Sprint("--leader-priority=", priorities[i])} }})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	last, next, blocked := s.Node(0), s.Node(1), s.awaitLeaderAmong(s.Node(2))
+	s.put(last, "k", "small")
+	s.SetLinks(s.Others(blocked), []*node{blocked}, cluster.Link{LargestPacket: 1200})
+	s.awaitLog(blocked, "most voters' calls do not arrive")
+	s.awaitLeaderAmong(next)
+	status, err := pb.NewMaintenanceClient(last.Conn()).Status(s.within(patience), &pb.StatusRequest{})
+	s.must(err)
+	_, err = pb.NewMaintenanceClient(next.Conn()).MoveLeader(s.within(patience), &pb.MoveLeaderRequest{TargetID: status.Header.MemberId})
+	s.must(err)
+	s.awaitLeaderAmong(next)
+}

@@ -29,3 +29,4 @@
 | [drain-is-safe-though-the-others-cannot-talk](drain-is-safe-though-the-others-cannot-talk.md) | `drain` called a stop safe though the other voters could not reach each other | fixed |
 | [slow-handshakes-never-end](slow-handshakes-never-end.md) | Peers on a starved machine dialled for ever | fixed |
 | [writes-return-late-after-two-faults](writes-return-late-after-two-faults.md) | Writes return late after two faults at once | open |
+| [blocked-voter-hides-the-next-priority](blocked-voter-hides-the-next-priority.md) | A blocked voter kept the lead from the next priority too | fixed |
