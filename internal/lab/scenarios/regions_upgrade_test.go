@@ -61,3 +61,22 @@ func TestPrimaryOfTheFourthReleaseYieldsToItsUpgradedStandby(t *testing.T) {
 	}
 	s.awaitMetric(s.west[0], "swapline_cluster_version", float64(compat.Newest))
 }
+
+// Promises: region-2.
+func TestUnregisteredPrimaryOfTheFourthReleaseYields(t *testing.T) {
+	s := startWithUpgradedStandby(t, new(atomic.Bool))
+	for _, n := range s.east {
+		n.Kill()
+	}
+	s.region(s.west, "promote", "west", "--force")
+	s.save(s.app(s.west), "/app/2")
+	s.region(s.west, "unregister", "east")
+	time.Sleep(3 * time.Second) // in which the version could rise
+	if got := s.metric(s.west[0], "swapline_cluster_version"); got != float64(compat.Fourth) {
+		t.Fatalf("the cluster is at version %v", got)
+	}
+	s.run(s.east...)
+	s.expectKeys(s.app(s.east), "/app/1", "/app/2")
+	s.expectOperation(s.west[0], true, "The upgrade is finished", "upgrade", "finish")
+	s.awaitMetric(s.west[0], "swapline_cluster_version", float64(compat.Newest))
+}
