@@ -5,7 +5,7 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 ## Bugs, as of 2027-01-09
 
 Of 91 known cases, 90 have fixes. Left is the dark endpoint, which is argued to be a limit. The expired token's case passes, but only for logins that were not made in Go.
-The latest model-run testers made 34 finds, eleven of them faults that fixes had brought. Seven are open, in whole or in part. The [known issues](../docs/known-issues.md) have 56 entries, each with a test. The later sections here describe the fourth release.
+The latest model-run testers made 34 finds, eleven of them faults that fixes had brought. Eight are open, in whole or in part. The [known issues](../docs/known-issues.md) have 57 entries, one with no test. The later sections here describe the fourth release.
 
 Next, worst first:
 
@@ -14,6 +14,7 @@ Next, worst first:
 2. **Losses and wrong answers with a fix left to try.** Each one's entry names that fix.
    `accept` skips [a member whose address a survivor has](bugs/ranking-disks/survivor-passes-for-the-member-at-its-address.md), and [the only member left](bugs/ranking-disks/removed-members-disk-waits-for-nobody.md). It ranks forked disks by length after a compaction.
    [A volume that is reverted after a run elsewhere](bugs/forked-history/idle-run-elsewhere-leaves-no-trace.md). [Two leaders of an election](bugs/client-libraries/withdrawal-gives-go-election-two-leaders.md) below version 5.
+   [An old primary whose place as the standby others have taken](bugs/forked-history/unregistered-old-primary-never-yields.md), which has no test.
    Reverted counters and the watch after such a revert have [ideas that nobody has built](decisions/membership/epochs.md).
 3. **Open, with no entry or test.** A read replica whose volume is not mounted counts as heard in a recovery, which can lose its writes. The runbook only warns of that.
    A Lock or Campaign retry that its own first call overtakes fails with `Aborted`. A replica that stops cleanly and then reaches no peer stays a spare endpoint for 15 minutes.

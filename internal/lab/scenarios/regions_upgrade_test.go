@@ -77,6 +77,6 @@ func TestUnregisteredPrimaryOfTheFourthReleaseYields(t *testing.T) {
 	}
 	s.run(s.east...)
 	s.expectKeys(s.app(s.east), "/app/1", "/app/2")
-	s.expectOperation(s.west[0], true, "The upgrade is finished", "upgrade", "finish")
+	s.expectOperation(s.west[0], true, "The upgrade is finished", "upgrade", "finish", "--cacert", s.CAFile(), asRoot)
 	s.awaitMetric(s.west[0], "swapline_cluster_version", float64(compat.Newest))
 }
