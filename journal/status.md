@@ -11,6 +11,7 @@ Next, worst first:
 
 1. **Unsteady tests,** since one can fail a whole run of CI. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` [depends on the processor's speed](bugs/long-commands/steps-crowd-out-keepalives.md). It and two others [now run alone](bugs/faulty-tests/margins-of-tests-on-processes.md#three-run-alone), which is no fix.
    `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` failed once, and in none of 388 more runs. So did [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md), and in none of 487. Neither cause is known.
+   The last full run hung in [a faulty test](bugs/faulty-tests/read-was-not-the-first-question.md), and there was no full run after that test's fix.
 2. **Losses and wrong answers with a fix left to try.** Each one's entry names that fix.
    `accept` skips [a member whose address a survivor has](bugs/ranking-disks/survivor-passes-for-the-member-at-its-address.md), and [the only member left](bugs/ranking-disks/removed-members-disk-waits-for-nobody.md). It ranks forked disks by length after a compaction.
    [A volume that is reverted after a run elsewhere](bugs/forked-history/idle-run-elsewhere-leaves-no-trace.md). [Two leaders of an election](bugs/client-libraries/withdrawal-gives-go-election-two-leaders.md) below version 5.

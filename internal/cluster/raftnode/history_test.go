@@ -67,9 +67,9 @@ func TestALeaderThatLacksCommittedEntriesConfirmsNoRead(t *testing.T) {
 		index, _ := r.ReadIndex(t.Context())
 		outcome <- index
 	}()
-	r.await(func() bool { return len(r.polls.waiting) == 1 })
+	asked := r.awaitQuestion()
 	for _, commit := range []uint64{4, 6} {
-		must(t, r.servePoll(3, frameAnswer, appendNumbers(nil, r.polls.boot, 1, 3, commit, 1, 2, 3)))
+		must(t, r.servePoll(3, frameAnswer, appendNumbers(nil, asked.Boot, asked.Number, 3, commit, 1, 2, 3)))
 	}
 	storetest.Equal(t, "read index", <-outcome, 6)
 }
@@ -111,9 +111,9 @@ func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
 		index, _ := r.ReadIndex(t.Context())
 		outcome <- index
 	}()
-	r.await(func() bool { return len(r.polls.waiting) == 1 })
+	asked := r.awaitQuestion()
 	for i, id := range []uint64{99, 72} {
-		frame := pollReply{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
+		frame := pollReply{question: asked, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
 		must(t, r.servePoll(2, frame[0], frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)
@@ -152,9 +152,9 @@ func TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead(t *testing.T) {
 		index, _ := r.ReadIndex(t.Context())
 		outcome <- index
 	}()
-	r.await(func() bool { return len(r.polls.waiting) == 1 })
+	asked := r.awaitQuestion()
 	for i, digest := range []epoch.Digests{epoch.DigestAt(3, 99), r.Store.History().Digests} {
-		frame := pollReply{question: question{r.polls.boot, 1}, Term: 2, Commit: uint64(3 + i), Epoch: 72, digest: digest, voters: []uint64{1, 2, 3}}.frame()
+		frame := pollReply{question: asked, Term: 2, Commit: uint64(3 + i), Epoch: 72, digest: digest, voters: []uint64{1, 2, 3}}.frame()
 		must(t, r.servePoll(2, frame[0], frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)

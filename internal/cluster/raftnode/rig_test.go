@@ -200,3 +200,15 @@ func (r *rig) showStaged(index, term, donorTerm uint64, members ...state.Member)
 		r.transfer.steer(r.raft.BasicStatus())
 	})
 }
+
+// awaitQuestion returns the question of the one read that waits. The node may have asked others of its own.
+func (r *rig) awaitQuestion() (asked question) {
+	r.t.Helper()
+	r.await(func() bool {
+		for number := range r.polls.waiting {
+			asked = question{r.polls.boot, number}
+		}
+		return len(r.polls.waiting) == 1
+	})
+	return asked
+}

@@ -15,3 +15,4 @@
 | [simulator-gives-up-a-shared-name](simulator-gives-up-a-shared-name.md) | The simulator gave up replicas by a name that two had | fixed |
 | [archive-test-outran-the-trimming](archive-test-outran-the-trimming.md) | A test of the archive outran the trimming of the logs | fixed |
 | [four-gentler-tests](four-gentler-tests.md) | Four tests checked less than they seemed to | fixed |
+| [read-was-not-the-first-question](read-was-not-the-first-question.md) | Three tests took a read for the node's first question | fixed |
