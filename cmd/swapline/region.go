@@ -155,10 +155,6 @@ func (c *regionUnregisterCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, forced := report.LastTakeover(); forced {
-		fmt.Println("If the old primary has not yielded, upgrade it or keep it from starting before you run `swapline upgrade finish` or register another standby. " +
-			"Once the version rises past its build it cannot yield, and the writes that it takes are lost.")
-	}
 	return printRegions(report)
 }
 

@@ -15,7 +15,7 @@ import (
 
 type upgradeCommand struct {
 	Hold   upgradeHoldCommand   `cmd:"" help:"Keep the cluster's version through the next upgrade, so that replicas can go back."`
-	Finish upgradeFinishCommand `cmd:"" help:"End the hold, and raise the cluster's version. No replica can go back after that. A primary that was replaced by force no longer yields if it returns on an older build."`
+	Finish upgradeFinishCommand `cmd:"" help:"End the hold, and raise the cluster's version. No replica can go back after that."`
 }
 
 // rootClient has the flags for a call that needs the root role.

@@ -101,21 +101,10 @@ func (u *Upgrade) Tend(ctx context.Context) error {
 		u.explain("every member has the new build, and the cluster's version is held until `swapline upgrade finish`", "version", now)
 	case len(builds.StandbyBehind) > 0:
 		u.explain("the cluster's version stays until these replicas of the standby answer with the new build, or are no longer registered", "version", now, "replicas", strings.Join(builds.StandbyBehind, ","))
-	case u.oldPrimaryUnaccounted():
-		u.explain("the cluster's version stays until `swapline upgrade finish`, since the primary that it replaced by force is not registered. "+
-			"If that returns on an older build afterwards, it does not yield, and the writes that it takes are lost", "version", now)
 	default:
 		return r.Propose(ctx, state.RaiseVersion(builds.Common))
 	}
 	return nil
-}
-
-// oldPrimaryUnaccounted reports whether this cluster has replaced another, and cannot ask that one's voters whether they know.
-func (u *Upgrade) oldPrimaryUnaccounted() bool {
-	view := u.replica.Store.Backend.Pin()
-	defer view.Release()
-	regions, err := state.RegionsOf(view)
-	return err != nil || len(regions.Takeovers) > 0 && regions.Standby.Name == ""
 }
 
 // explain logs a line unless it was the last.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
@@ -26,6 +27,16 @@ type Application struct {
 	Concedes bool `json:",omitempty"`
 	// Victor is an entry that the leader must have, if the last disk gave way at a fork.
 	Victor epoch.History `json:",omitzero"`
+	// Newest is the highest cluster version that its build knows. Builds before the fifth do not say.
+	Newest compat.Version `json:",omitempty"`
+}
+
+// RequireBuildFor refuses an applicant that lacks the cluster's version, which a promoted cluster's handshake does not show it.
+func (a Application) RequireBuildFor(version compat.Version) error {
+	if version <= max(a.Newest, compat.Fourth) {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "not admitted: %v: its cluster is at version %d, which this build does not know: upgrade it", peer.ErrVersion, version)
 }
 
 // Admission is the leader's consent.
@@ -68,7 +79,7 @@ func (s *starter) addressesOf(ctx context.Context, cluster []answer, asked []str
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
 // former is the identity of a disk that was set aside, if any.
 func (s surveyor) apply(ctx context.Context, cluster uint64, urls []string, former datadir.Identity) (consent Admission, refusal string) {
-	application := Application{Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs, Concedes: s.store.Dir.Concedes()}
+	application := Application{Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs, Concedes: s.store.Dir.Concedes(), Newest: compat.Newest}
 	if former.Cluster == cluster {
 		application.Victor = former.Victor
 	}

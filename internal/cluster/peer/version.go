@@ -17,6 +17,19 @@ func errTooNew(theirs compat.Version) error {
 	return fmt.Errorf("%w: its cluster is at version %d, and this build knows up to %d: upgrade it", ErrVersion, theirs, compat.Newest)
 }
 
+// AnswerAsSuccessor is told whether the cluster has replaced another by force. The old primary learns of that by
+// an inquiry, and may return at any time on any build that has regions. It must be called before Serve.
+func (n *Network) AnswerAsSuccessor(successor func() bool) { n.successor = successor }
+
+// versionFor returns the version with which to answer a hello. An old primary must not hang up on it.
+func (n *Network) versionFor(opening hello) compat.Version {
+	version := n.options.Version().OrOldest()
+	if opening.Service == Calls && opening.From.Cluster == 0 && n.successor != nil && n.successor() {
+		return min(version, compat.Fourth)
+	}
+	return version
+}
+
 // refusesVersion reports whether h is the answer of a build that lacks even compat.Oldest. That reads no
 // further than the version, and so cannot name the dialler.
 func (h hello) refusesVersion(theirs, ours compat.Version, opening hello) bool {

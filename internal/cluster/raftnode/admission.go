@@ -44,6 +44,9 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err := json.Unmarshal(body, &applicant); err != nil {
 		return nil, err
 	}
+	if err := applicant.RequireBuildFor(n.Store.Version()); err != nil {
+		return nil, err
+	}
 	if err := a.weighInDispute(ctx, applicant); err != nil {
 		return nil, err
 	}

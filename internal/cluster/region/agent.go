@@ -71,6 +71,7 @@ func New(o Options) *Agent {
 	o.Network.HandleCall(peer.CallRegionCard, a.serveCard)
 	o.Network.HandleCall(peer.CallRetire, a.serveRetire)
 	o.Network.HandleCall(peer.CallPledge, a.servePledge)
+	o.Network.AnswerAsSuccessor(func() bool { return len(o.Store.Identity().Regions.Takeovers) > 0 })
 	return a
 }
 

@@ -3,9 +3,14 @@
 package scenarios
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -63,20 +68,69 @@ func TestPrimaryOfTheFourthReleaseYieldsToItsUpgradedStandby(t *testing.T) {
 }
 
 // Promises: region-2.
-func TestUnregisteredPrimaryOfTheFourthReleaseYields(t *testing.T) {
-	s := startWithUpgradedStandby(t, new(atomic.Bool))
+func TestPrimaryOfTheFourthReleaseYieldsThoughTheVersionHasRisen(t *testing.T) {
+	for name, raise := range map[string]func(*regions){
+		"unregistered": func(s *regions) { s.region(s.west, "unregister", "east") },
+		"accepted": func(s *regions) {
+			s.acceptEach(s.west)
+			s.runWith(foundersFlag(s.west...), s.west...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var upgraded atomic.Bool
+			s := startWithUpgradedStandby(t, &upgraded)
+			s.replaceEastAnd(raise)
+			s.run(s.east...)
+			for _, n := range s.east {
+				s.awaitLogNotService(n, "was promoted by force")
+			}
+			upgraded.Store(true)
+			for _, n := range s.east {
+				n.Kill()
+				s.run(n)
+			}
+			s.expectKeys(s.app(s.east), "/app/1", "/app/2")
+		})
+	}
+}
+
+// replaceEastAnd promotes west by force, and returns once the next step has let the version rise.
+func (s *regions) replaceEastAnd(raise func(*regions)) {
+	s.t.Helper()
 	for _, n := range s.east {
 		n.Kill()
 	}
 	s.region(s.west, "promote", "west", "--force")
 	s.save(s.app(s.west), "/app/2")
-	s.region(s.west, "unregister", "east")
-	time.Sleep(3 * time.Second) // in which the version could rise
-	if got := s.metric(s.west[0], "swapline_cluster_version"); got != float64(compat.Fourth) {
-		t.Fatalf("the cluster is at version %v", got)
+	raise(s)
+	for _, n := range s.west {
+		s.awaitMetric(n, "swapline_cluster_version", float64(compat.Newest))
 	}
-	s.run(s.east...)
-	s.expectKeys(s.app(s.east), "/app/1", "/app/2")
-	s.expectOperation(s.west[0], true, "The upgrade is finished", "upgrade", "finish", "--cacert", s.CAFile(), asRoot)
-	s.awaitMetric(s.west[0], "swapline_cluster_version", float64(compat.Newest))
+}
+
+// Promises: upgrade-1.
+func TestPromotedClusterAdmitsNoEmptyDiskOfTheFourthRelease(t *testing.T) {
+	var upgraded atomic.Bool
+	s := startWithUpgradedStandby(t, &upgraded)
+	s.replaceEastAnd(func(s *regions) { s.region(s.west, "unregister", "east") })
+	old := s.east[0]
+	s.wipe(old)
+	s.eventually("a place", func() error {
+		root, err := clientv3.New(clientv3.Config{Endpoints: urlsOf(s.west, clientURL), TLS: s.ClientTLS(), Username: "root", Password: "SECRET", Logger: zap.NewNop()})
+		if err != nil {
+			return err
+		}
+		defer root.Close()
+		if _, err = root.MemberAdd(s.within(patience), []string{old.PeerURL}); errors.Is(err, rpctypes.ErrPeerURLExist) {
+			return nil
+		}
+		return err
+	})
+	s.runWith(foundersFlag(append(s.west, old)...), old)
+	s.awaitLogNotService(old, "not admitted: the peer speaks another protocol version")
+
+	old.Kill()
+	upgraded.Store(true)
+	s.runWith(foundersFlag(append(s.west, old)...), old)
+	s.expectKeys(s.app([]*node{old}), "/app/1", "/app/2")
 }

@@ -34,4 +34,4 @@
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
 | [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |
 | [sound-disk-misses-too-many-elections](sound-disk-misses-too-many-elections.md) | A member that has missed 1,024 elections gives up a sound disk | open |
-| [unregistered-old-primary-never-yields](unregistered-old-primary-never-yields.md) | An old primary that was unregistered during an upgrade never yielded | open in part |
+| [unregistered-old-primary-never-yields](unregistered-old-primary-never-yields.md) | An old primary that was unregistered during an upgrade never yielded | fixed |

@@ -12,6 +12,6 @@ After a promotion those are the old primary's voters, so each has yielded by the
 
 **Not chosen:** answering an older build's inquiries whatever the version. An empty disk on that build would then be told to join, and fail later with a worse message.
 
-**Cost.** An upgrade does not finish while a standby replica is down. The leader's log and `upgrade finish` name it. If it is unregistered and later returns on the old build, it does not yield.
+**Cost.** An upgrade does not finish while a standby replica is down. The leader's log and `upgrade finish` name it. One that is unregistered needed [a further fix](unregistered-old-primary-never-yields.md).
 
 **Tests.** `TestPrimaryOfTheFourthReleaseYieldsToItsUpgradedStandby` and `TestSwitchToAnUpgradedStandbyKeepsTheVersionThatTheOldPrimaryHas`. A first form of the second only read from the old primary 3 s later, and passed without the fix.

@@ -1,17 +1,16 @@
 # An old primary that was unregistered during an upgrade never yielded
 
-**Status:** open in part.
+**Status:** fixed.
 
 **Found by** a model-run test of [an earlier fix](old-primary-cannot-hear-of-its-successor.md). A primary on f7ed10af was replaced by force and unregistered. It came back, gave stale reads and took writes.
 
 **Cause.** With no standby to wait for the version rose, and the old build hangs up on that version.
 
-**Fix.** A cluster that comes from a forced promotion and has no standby rises only by `upgrade finish`. The leader's log, that command's help and `region unregister` say what that can lose.
+**A first fix** let such a cluster rise only by `upgrade finish`, and warned of that. It left three ways in: that command, registering another standby, and `swapline accept`, which founds at the newest version. It has been taken out.
 
-**Not chosen:** answering inquiries at the caller's version. The handshake cannot tell an old primary from an empty disk, which must be kept out.
+**Fix.** A cluster that comes from a forced promotion answers inquiries as version 4, whatever its own. So the old primary gets its cards, and yields. Every other handshake has the true version.
+That had been turned down, since the handshake also kept out an empty disk on the old build. Now an applicant states its build, and the members refuse it with that reason.
 
-**Open.** The version still rises by itself once other, upgraded replicas are registered as the standby.
+**Cost.** One field in an application. The old primary serves nobody until it is upgraded.
 
-**Cost.** Such a cluster needs `upgrade finish` at every upgrade.
-
-**Test.** `TestUnregisteredPrimaryOfTheFourthReleaseYields`.
+**Tests.** `TestPrimaryOfTheFourthReleaseYieldsThoughTheVersionHasRisen` failed in both cases without the fix. `TestPromotedClusterAdmitsNoEmptyDiskOfTheFourthRelease`.
