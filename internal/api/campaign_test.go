@@ -28,7 +28,11 @@ func TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
 
 // endACampaignThatGoHasTakenOver waits for a wrong deletion until its patience ends.
 func (h harness) endACampaignThatGoHasTakenOver(patience time.Duration, meanwhile ...func()) error {
-	n, client := h.Node(0), h.client(h.Node(0))
+	return h.endACampaignTakenOverBy(h.client(h.Node(0)), patience, meanwhile...)
+}
+
+func (h harness) endACampaignTakenOverBy(client *clientv3.Client, patience time.Duration, meanwhile ...func()) error {
+	n := h.Node(0)
 	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
 	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
 	waiting, leave := context.WithCancel(h.ctx)
@@ -165,4 +169,27 @@ func TestACampaignFromBeforeVersion5LeavesTheKeyOfAWaitingGoElection(t *testing.
 	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(5*time.Second, func() {
 		must(exec.CommandContext(h.ctx, clustertest.Binary(t), "upgrade", "finish", "--endpoints", h.Node(0).ClientURL).Output())
 	}), nil)
+}
+
+// Promises: lock-1, lock-2.
+func TestBelowVersion5ACampaignThatArrivesLateLeavesTheKeyOfAGoElection(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
+	n, client := h.Node(0), h.client(h.Node(0))
+	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
+	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
+	retry, won := concurrency.NewElection(session, "e"), make(chan error, 1)
+	go func() { won <- retry.Campaign(h.ctx, "") }()
+	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
+	late, leave := context.WithCancel(h.ctx)
+	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(session.Lease())}
+	go func() { _, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(late, request) }()
+	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
+	leave()
+	withdrawn, cancel := context.WithTimeout(h.ctx, 30*time.Second)
+	defer cancel()
+	<-client.Watch(withdrawn, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
+	h.expect("resign", first.Resign(h.ctx), nil)
+	if h.expect("win", <-won, nil); must(client.Get(h.ctx, retry.Key())).Count == 0 {
+		t.Error("it leads without a key, so the next campaign wins too")
+	}
 }

@@ -211,6 +211,9 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 	c := contender{key: own, began: began, private: private}
 	if s.listsCalls() {
 		c.id = state.NewCallID()
+	} else if !rewrite.IgnoreValue {
+		c.campaigns = true
+		defer s.withdrawals.failed.remember(own.Key)()
 	}
 	lasting, cancel := pastCaller(ctx)
 	entered, err := s.kv.Txn(lasting, state.Contend(c.id, rewrite))
@@ -221,9 +224,14 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 		return contender{}, nil, err
 	}
 	c.putAt = entered.Header.Revision
-	if own.Rev = c.putAt; !entered.Succeeded {
-		own.Rev = entered.Responses[1].GetResponseRange().Kvs[0].CreateRevision
+	written := &mvccpb.KeyValue{CreateRevision: c.putAt, Version: 1}
+	if !entered.Succeeded {
+		written = entered.Responses[1].GetResponseRange().Kvs[0]
+		if c.id != 0 && !rpc.StreamOf(ctx).StillAwaited(contenderWriteTimeout) {
+			c.began = 0 // a call that came before it may be its retry
+		}
 	}
+	own.Rev, c.version = written.CreateRevision, written.Version
 	header, err := s.awaitTurn(ctx, c, lost)
 	if err = cmp.Or(err, status.FromContextError(ctx.Err()).Err()); err != nil {
 		select {
@@ -240,10 +248,14 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 // A contender is one call's place in a queue. Calls with one lease share their key.
 type contender struct {
 	key   *v3electionpb.LeaderKey
-	began int64 // the revision when this call began
+	began int64 // the revision when this call began, or zero if it takes the place of no earlier one
 	putAt int64 // the one at which it wrote the key, if that is known
 	// id is zero where the state lists no calls: in a migration, and below [state.WithdrawalsSince].
 	id state.CallID
+	// version is the key's at putAt.
+	version int64
+	// campaigns is set for a Campaign call with no id.
+	campaigns bool
 	// private is set if the lease was granted for this call, so that no other knows it.
 	private bool
 }

@@ -9,37 +9,27 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc"
 
-	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
+// Its transaction is changed so that the replica does not know it, and treats it as etcd and earlier releases do.
+//
 // Promises: lock-1, lock-2.
-func TestBelowVersion5ACampaignThatArrivesLateLeavesTheKeyOfAGoElection(t *testing.T) {
+func TestACampaignThatEndsLeavesTheKeyOfAnElectionThatLeftNoTrace(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
-	n, client := h.Node(0), h.client(h.Node(0))
-	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
-	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
-	retry, won := concurrency.NewElection(session, "e"), make(chan error, 1)
-	go func() { won <- retry.Campaign(h.ctx, "") }()
-	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
-	late, leave := context.WithCancel(h.ctx)
-	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(session.Lease())}
-	go func() { _, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(late, request) }()
-	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
-	leave()
-	withdrawn, cancel := context.WithTimeout(h.ctx, 30*time.Second)
-	defer cancel()
-	<-client.Watch(withdrawn, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
-	h.expect("resign", first.Resign(h.ctx), nil)
-	var fault error
-	if h.expect("win", <-won, nil); must(client.Get(h.ctx, retry.Key())).Count == 0 {
-		fault = errors.New("it leads without a key, so the next campaign wins too")
+	disguise := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if txn, ok := request.(*pb.TxnRequest); ok && len(txn.Failure) == 1 {
+			txn.Failure[0].GetRequestRange().Limit = 1
+		}
+		return invoke(ctx, method, request, reply, conn, options...)
 	}
-	knownbug.Fails(t, fault)
+	client := h.clientWith(clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(disguise)}}, h.Node(0))
+	knownbug.Fails(t, h.endACampaignTakenOverBy(client, 30*time.Second))
 }
 
 func TestBelowVersion5AWaiterThatLeftBeforeItsTurnHoldsNothing(t *testing.T) {

@@ -17,6 +17,7 @@ type withdrawals struct {
 	server *server
 	life   context.Context
 	end    context.CancelFunc
+	failed failedCampaigns
 
 	mu      sync.Mutex
 	closed  bool
@@ -34,12 +35,18 @@ func (w *withdrawals) start(call *rpc.Stream, c contender) <-chan struct{} {
 	charge, done := int64(waiterBytes+requestCopies*len(c.key.Key)), make(chan struct{})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.closed {
+	safe := true
+	if c.campaigns {
+		c.putAt, safe = w.failed.add(c)
+	}
+	if w.closed || !safe {
 		close(done)
 		return done
 	}
 	account.Add(charge)
+	forget := w.failed.remember(c.key.Key) // a retry's put may come first
 	w.pending.Go(func() {
+		defer forget()
 		defer close(done)
 		defer account.Add(-charge)
 		w.repeat(credential, c)

@@ -18,19 +18,24 @@ var (
 	bandwidthProbe = [8]byte{2, 4, 16, 16, 9, 14, 7, 7}
 	drainPing      = [8]byte{'d', 'r', 'a', 'i', 'n'}
 	quietPing      = [8]byte{'q', 'u', 'i', 'e', 't'}
+	echoPing       = [8]byte{'e', 'c', 'h', 'o'}
 )
 
 type pingState struct {
 	heldSince time.Time // zero unless the answer to a probe is held
 	sent      int       // data bytes since the last answer to a probe
 	askedAt   time.Time // when we last pinged a silent client
+	echo      *echo     // on its way, or nil
 }
 
 func (c *conn) onPing(f *http2.PingFrame) {
 	switch {
 	case f.IsAck():
-		if f.Data == drainPing {
+		switch f.Data {
+		case drainPing:
 			c.startDraining()
+		case echoPing:
+			c.onEcho()
 		}
 	case f.Data != bandwidthProbe || !c.ping.heldSince.IsZero():
 		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
