@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -55,4 +56,10 @@ func redialled(address string) string {
 	}
 	u.Host = net.JoinHostPort(u.Hostname(), "0"+u.Port())
 	return u.String()
+}
+
+// cameToSpare reports whether a call was sent to an address from redialled.
+func cameToSpare(call *rpc.Stream) bool {
+	_, port, _ := net.SplitHostPort(call.Metadata(":authority")) // older clients name no port
+	return strings.HasPrefix(port, "0")
 }

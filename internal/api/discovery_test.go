@@ -2,11 +2,16 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
@@ -19,7 +24,64 @@ func TestASyncDuringARestartLeavesAClientBothItsReadReplicas(t *testing.T) {
 }
 
 func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
-	knownbug.Fails(t, syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Kill() }))
+	if err := syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Kill() }); err != nil {
+		t.Error(err)
+	}
+}
+
+// Like a machine without power, it refuses no connection.
+func TestASyncDuringAPauseLeavesAClientBothItsReadReplicas(t *testing.T) {
+	knownbug.Fails(t, syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Pause() }))
+}
+
+// startCutOffSpare returns a client that has synced after one of two read replicas was restarted behind a cut.
+func startCutOffSpare(t *testing.T) (harness, *clientv3.Client) {
+	h := start(t, cluster.Options{Size: 1, Proxy: true})
+	other, cut := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(other, 2)
+	h.expect("stop", cut.Terminate(h.ctx), nil)
+	h.awaitListed(other, 1)
+	h.Partition(cluster.BlackHole, cut)
+	h.expect("start", cut.Start(), nil)
+	h.expect("notice the cut", cluster.Poll(h.ctx, func() error {
+		_, err := pb.NewClusterClient(cut.Conn()).MemberList(clientv3.WithRequireLeader(h.ctx), new(pb.MemberListRequest))
+		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			return fmt.Errorf("it answers with %w", err)
+		}
+		return nil
+	}), nil)
+	client := h.client(other)
+	h.expect("sync", client.Sync(h.ctx), nil)
+	return h, client
+}
+
+func TestACutOffSpareTakesNoCallOfAClientThatNamesNoPort(t *testing.T) {
+	h, client := startCutOffSpare(t)
+	var err error
+	for began := time.Now(); err == nil && time.Since(began) < 30*time.Second; {
+		_, err = pb.NewKVClient(client.ActiveConnection()).Range(h.ctx, &pb.RangeRequest{Key: []byte("k")}, grpc.CallAuthority("localhost"))
+	}
+	knownbug.Fails(t, err)
+}
+
+func TestASpareThatReachesNoPeerAfterItsRestartTakesNoCall(t *testing.T) {
+	h, client := startCutOffSpare(t)
+	var callers errgroup.Group
+	for range 8 {
+		callers.Go(func() error {
+			for began := time.Now(); time.Since(began) < 2*time.Second; {
+				put, err := client.Put(h.ctx, "k", "v")
+				if err != nil {
+					return err
+				}
+				if got, err := client.Get(h.ctx, "k", clientv3.WithSerializable()); err != nil || got.Header.Revision < put.Header.Revision {
+					return fmt.Errorf("after revision %d, a read got %v: %w", put.Header.Revision, got, err)
+				}
+			}
+			return nil
+		})
+	}
+	h.expect("call", callers.Wait(), nil)
 }
 
 // The replica that is asked has taken no census before, and the client has just connected.

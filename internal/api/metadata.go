@@ -44,7 +44,11 @@ func tokenOf(call *rpc.Stream) string {
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
 	verdict := s.replica.Verdict()
-	sentAway := verdict.ForCall(health.AfterLogin) == health.Redirect && followsLogin(call)
+	unled := verdict.ForCall(health.AfterLogin) == health.Redirect
+	if unled && verdict.Reason == health.Partitioned && cameToSpare(call) { // whoever named this replica could not know
+		return call.GiveBack()
+	}
+	sentAway := unled && followsLogin(call)
 	if sentAway {
 		call.SendAway(nextAttempt(call), func() bool { return s.replica.Verdict().ForCall(health.AfterLogin) == health.Redirect })
 	}

@@ -74,3 +74,13 @@ func (s *Stream) EndAndSendAway(err error, delay time.Duration, wanted func() bo
 	s.end(err)
 	s.SendAway(delay, wanted)
 }
+
+// GiveBack is SendAway with no delay. It returns the error with which [Options.Check] has gRPC send the call to another endpoint.
+func (s *Stream) GiveBack() error {
+	c := s.conn
+	if c.phase == serving {
+		c.server.absentees.add(c.sock.remote)
+		c.warnOfShutdown()
+	}
+	return c.server.opts.NotTaken
+}

@@ -51,6 +51,10 @@ func (c Card) sharesClients(other Card) bool {
 
 func (c Card) holdsSame(other Card) bool { return slices.Equal(c.Prefixes, other.Prefixes) }
 
+func (c Card) isAmong(cards []Card) bool {
+	return slices.ContainsFunc(cards, func(other Card) bool { return other.ID == c.ID })
+}
+
 // Options connects a Census to its replica.
 type Options struct {
 	Own func() Card
@@ -68,6 +72,7 @@ type Census struct {
 	taking   wait.Mutex
 	latest   atomic.Pointer[account]
 	seen     sightings
+	knocker  knocker
 	stopping atomic.Bool
 }
 

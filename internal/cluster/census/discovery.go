@@ -33,7 +33,7 @@ func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 	return chosen, nil
 }
 
-// Spares returns the other read replicas of this one's zone, which are starting or have lately been stopped, if [Census.Endpoints]
+// Spares returns the other read replicas of this one's zone, which are starting or have lately stopped or crashed, if [Census.Endpoints]
 // has given a single replica. A client that kept just that one could not ask again once it is restarted in its turn.
 // One that is unfit or silent for another reason is no spare, since it may take calls that it cannot serve.
 func (c *Census) Spares(endpoints []Card) (spares []Card) {
@@ -42,8 +42,11 @@ func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	}
 	present := slices.Concat(c.Branch(), c.latest.Load().cards)
 	own, taken := present[0], map[string]bool{}
-	for i, card := range distinct(slices.Concat(endpoints, present, c.gone(present))) {
-		restarting := card.Stopping || card.Starting && slices.ContainsFunc(present, func(p Card) bool { return p.ID == card.ID })
+	gone := c.gone(present)
+	silent := slices.DeleteFunc(slices.Clone(gone), func(card Card) bool { return card.Stopping || !own.sharesClients(card) || card.isAmong(present) })
+	down := c.knocker.findDown(silent[:min(len(silent), mostEndpoints)])
+	for i, card := range distinct(slices.Concat(endpoints, present, gone)) {
+		restarting := card.Stopping || card.Starting && card.isAmong(present) || card.isAmong(down)
 		// An address can pass to a replica with another ID, zone or prefixes.
 		if i > 0 && restarting && own.sharesClients(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
 			spares = append(spares, card)

@@ -24,6 +24,12 @@ const (
 	restartTime = 15 * time.Minute
 )
 
+// For down.go.
+const (
+	// knockLimit is the most that a dark machine of the same zone adds to a list of endpoints.
+	knockLimit = 200 * time.Millisecond
+)
+
 // For farewell.go.
 const (
 	// farewellLimit is the most that a silent upstream adds to a stop.

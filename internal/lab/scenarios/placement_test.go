@@ -165,12 +165,8 @@ func TestTheLogEntersEachZoneOnceAtMost(t *testing.T) {
 func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 	s := inZones(t, "a", "b", "c", "a", "a", "b", "a")
 	client := s.goClient(s.Node(3))
-	expect := func(want ...*node) {
+	expect := func(urls ...string) {
 		t.Helper()
-		var urls []string
-		for _, n := range want {
-			urls = append(urls, n.ClientURL)
-		}
 		slices.Sort(urls)
 		s.eventually("the client learns its zone", func() error {
 			err := client.Sync(s.within(requestTimeout))
@@ -184,13 +180,15 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 			return err
 		})
 	}
-	expect(s.Node(3), s.Node(4), s.Node(6))
+	expect(s.Node(3).ClientURL, s.Node(4).ClientURL, s.Node(6).ClientURL)
 	s.Node(3).Kill()
 	s.Node(4).Pause()
 	client.SetEndpoints(s.Node(3).ClientURL, s.Node(6).ClientURL) // as pings would tell it of the pause
-	expect(s.Node(6))
+	crashed := s.Node(3).ClientURL
+	port := strings.LastIndex(crashed, ":") + 1
+	expect(s.Node(6).ClientURL, crashed[:port]+"0"+crashed[port:]) // as a spare
 	s.Node(4).Resume()
-	expect(s.Node(4), s.Node(6))
+	expect(s.Node(4).ClientURL, s.Node(6).ClientURL)
 
 	list, err := pb.NewClusterClient(s.Node(1).Conn()).MemberList(s.within(patience), &pb.MemberListRequest{})
 	if err != nil || len(list.Members) != len(s.Voters()) {

@@ -41,3 +41,5 @@
 | [nodes-lock-call-is-not-withdrawn](nodes-lock-call-is-not-withdrawn.md) | A Lock call from Node whose write timed out held the lock | fixed |
 | [ended-call-fails-go-mutex](ended-call-fails-go-mutex.md) | Below version 5, a call that had ended failed a waiting Go Mutex | open in part |
 | [displaced-call-wrote-its-key-again](displaced-call-wrote-its-key-again.md) | A Lock or Campaign call that had lost its place wrote its key again | fixed |
+| [sync-after-a-crash-strands-a-client](sync-after-a-crash-strands-a-client.md) | Endpoint sync after a crash left a client with one read replica | open for a dark machine |
+| [cut-off-spare-took-calls](cut-off-spare-took-calls.md) | A spare that reached no peer after its restart took half of a client's calls | open for old clients |

@@ -19,6 +19,6 @@ Naming every unfit or silent replica as a spare covered crashes, but [kept clien
 **Cost.** That member's client URLs are not all its own, so `etcdctl --cluster` tries the absent ones too, as it does a dead member of etcd.
 A silent upstream adds 300 ms to a stop.
 
-**What is left.** A client still gets a list of one after a crash or a longer absence, or under upstreams of an earlier release.
+**What is left.** A client still gets a list of one after a longer absence, under upstreams of an earlier release, or [while a machine is dark](sync-after-a-crash-strands-a-client.md).
 
-**Tests.** `TestASyncDuringARestartLeavesAClientBothItsReadReplicas`, `TestASyncTakesAClientsCallsOffAPausedReadReplica`, `TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas`. `TestASyncAfterACrashLeavesAClientBothItsReadReplicas` is expected to fail.
+**Tests.** `TestASyncDuringARestartLeavesAClientBothItsReadReplicas`, `TestASyncTakesAClientsCallsOffAPausedReadReplica`, `TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas`.

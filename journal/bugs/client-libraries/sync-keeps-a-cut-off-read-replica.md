@@ -10,7 +10,7 @@
 
 **Fix.** A spare must have announced its stop, or be catching up in its first minute. Cards say when their replica started, so an announcement stops counting once a later run is seen.
 
-**Cost.** Peers cannot tell a crash from a cut, so a sync after a crash can strand a client again.
-A replica that is stopped cleanly, and reaches no peer after its restart, stays a spare for the rest of the 15 minutes.
+**Cost.** [A sync after a crash](sync-after-a-crash-strands-a-client.md) could strand a client again.
+[A spare that reached no peer after its restart](cut-off-spare-took-calls.md) still took calls.
 
 **Test.** `TestASyncTakesAClientOffACutOffReadReplica`.

@@ -1,0 +1,20 @@
+# Endpoint sync after a crash left a client with one read replica
+
+**Status:** fixed for a process that crashes. Open for a machine that goes dark.
+
+**Found by** a model-run test of clients and connectors.
+
+**How it showed.** One of two read replicas was killed, a client synced, and the replica came back. When the other went, the client had no endpoint.
+
+**Cause.** Only a replica that had announced its stop was a [spare](endpoint-sync-strands-a-client.md), since a silent one [may be cut off](sync-keeps-a-cut-off-read-replica.md).
+
+**Fix.** The replica that answers dials the client URLs of its zone's silent ones (`census/down.go`). If the connection is refused, nothing listens there, and the address is a spare.
+A firewall can refuse too. A replica behind one [hands the calls back](cut-off-spare-took-calls.md).
+
+**Left.** A machine without power, a paused one and one that is cut off from its peers alone all refuse nothing and say nothing. The first should be a spare.
+The last must be none, for clients that cannot be handed back. Nothing that reaches the other replicas tells them apart.
+
+**Cost.** While one replica of a zone is fit, it dials each silent one at most once a second, and a list can wait 200 ms for that. `etcdctl --cluster` tries a crashed replica for 15 minutes.
+
+**Tests.** `TestASyncAfterACrashLeavesAClientBothItsReadReplicas`. `TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone` required the list of one, and now requires exactly that one and the spare.
+`TestASyncDuringAPauseLeavesAClientBothItsReadReplicas` is expected to fail.
