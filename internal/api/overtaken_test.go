@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A slowLink holds back what a client sends, from the first write that has a mark.
@@ -53,8 +54,16 @@ func (l *slowLink) await(h harness, known int) (held []byte) {
 
 // Promises: lock-2.
 func TestARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt(t *testing.T) {
-	const name = "overtaken"
 	h := start(t, cluster.Options{Size: 1})
+	h.expect("the retry", h.retryBeforeTheFirstCallArrives(), nil)
+}
+
+func TestBelowVersion5ARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt(t *testing.T) {
+	knownbug.FailsAtTimes(t, start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}}).retryBeforeTheFirstCallArrives())
+}
+
+func (h harness) retryBeforeTheFirstCallArrives() error {
+	const name = "overtaken"
 	n, client := h.Node(0), h.client(h.Node(0))
 	holder := concurrency.NewMutex(must(concurrency.NewSession(client)), name)
 	h.expect("lock", holder.Lock(h.ctx), nil)
@@ -78,7 +87,7 @@ func TestARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt(t *testing.T) {
 	must(link.Conn.Write(link.await(h, len(call))))
 	time.Sleep(2 * time.Second) // for a wrong deletion to happen
 	h.expect("unlock", holder.Unlock(h.ctx), nil)
-	h.expect("the retry", <-won, nil)
+	return <-won
 }
 
 func TestBelowVersion5CampaignsThatAskAgainAndGiveUpLeaveNoKey(t *testing.T) {

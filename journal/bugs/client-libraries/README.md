@@ -9,7 +9,7 @@
 | [clean-stop-leaves-lock-waiters-keys](clean-stop-leaves-lock-waiters-keys.md) | A clean stop left the keys of thousands of lock waiters | fixed |
 | [dead-replica-keeps-a-waiters-key](dead-replica-keeps-a-waiters-key.md) | A waiter's key stayed if its replica died | fixed from version 5 |
 | [drain-fails-calls-behind-nginx](drain-fails-calls-behind-nginx.md) | Behind nginx, a drained replica failed calls | fixed |
-| [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | still fails, with a true error |
+| [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | replaced |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | open in part |
 | [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | open in part |
@@ -37,9 +37,11 @@
 | [node-repeats-a-write-behind-grpc-proxy](node-repeats-a-write-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, Node repeats a write that timed out | open |
 | [quick-rolling-restart-shuts-node-out](quick-rolling-restart-shuts-node-out.md) | A quick rolling restart shut Node's client out | open in part |
 | [campaign-from-before-version-5](campaign-from-before-version-5.md) | A Campaign call from before version 5 gave two leaders after it | fixed |
-| [late-campaign-fails-its-retry](late-campaign-fails-its-retry.md) | A Campaign call that arrived after its retry made that fail | still fails, with a true error |
+| [late-campaign-fails-its-retry](late-campaign-fails-its-retry.md) | A Campaign call that arrived after its retry made that fail | replaced |
 | [nodes-lock-call-is-not-withdrawn](nodes-lock-call-is-not-withdrawn.md) | A Lock call from Node whose write timed out held the lock | fixed |
 | [ended-call-fails-go-mutex](ended-call-fails-go-mutex.md) | Below version 5, a call that had ended failed a waiting Go Mutex | open in part |
 | [displaced-call-wrote-its-key-again](displaced-call-wrote-its-key-again.md) | A Lock or Campaign call that had lost its place wrote its key again | fixed |
 | [sync-after-a-crash-strands-a-client](sync-after-a-crash-strands-a-client.md) | Endpoint sync after a crash left a client with one read replica | open for a dark machine |
 | [cut-off-spare-took-calls](cut-off-spare-took-calls.md) | A spare that reached no peer after its restart took half of a client's calls | open for old clients |
+| [late-campaign-gives-go-election-two-leaders](late-campaign-gives-go-election-two-leaders.md) | Below version 5, a Campaign call that arrived late gave two leaders | fixed at this build |
+| [overtaken-retry-is-aborted](overtaken-retry-is-aborted.md) | A retry failed with Aborted if its first call arrived after it | fixed from version 5 |

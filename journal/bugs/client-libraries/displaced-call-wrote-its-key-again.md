@@ -12,6 +12,6 @@
 
 **Not chosen.** A ping before the second put: the link can go dark just after the answer.
 
-**Cost.** A client that does still wait gets an error. That includes a retry whose first call arrived after it and then ended, since the store cannot tell which of the two is the retry.
+**Cost.** A client that does still wait gets an error. That included [a retry whose first call arrived after it](overtaken-retry-is-aborted.md).
 
 **Tests.** `TestAWaiterWhoseTurnLapsedInACutWritesNoKeyAgain`, `TestACampaignWhoseKeyIsTakenBackWritesNoKeyAgain`, `TestALockWaiterWhoseKeyIsTakenBackIsToldSo`. They replace three with the same steps that required the second put.

@@ -1,6 +1,6 @@
 # A Lock call that had ended failed its own retry
 
-**Status:** the fix below has been [replaced](displaced-call-wrote-its-key-again.md). The retry can still fail, but with an error that is true.
+**Status:** the fix below has been [replaced](displaced-call-wrote-its-key-again.md). From cluster version 5, [the retry keeps its place](overtaken-retry-is-aborted.md).
 
 **Found by** a model-run test of clients and connectors.
 

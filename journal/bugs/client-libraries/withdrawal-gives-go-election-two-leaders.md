@@ -19,7 +19,6 @@ An Election that reaches etcd itself, or a replica of an earlier release, fares 
 Below version 5 and before a migration's cut, any program that repeats exactly the Election's transaction on its own key `NAME/LEASE` makes a revision, and watchers hear the same value again.
 That put was first turned down for this reason, but two leaders are worse.
 
-**Left.** A call whose put arrives after the Election's transaction still withdraws the key: `TestBelowVersion5ACampaignThatArrivesLateLeavesTheKeyOfAGoElection` is expected to fail.
-Letting only the call that created a key withdraw it would close that, but a waiter that asks again and then gives up would keep its key. It has not been tried.
+**Left.** A call whose put arrived after the Election's transaction [still withdrew the key](late-campaign-gives-go-election-two-leaders.md).
 
 **Tests.** `TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection`, `TestAWithdrawalDeletesOnlyAKeyThatNobodyReliesOn`, `TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection`.
