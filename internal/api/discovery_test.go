@@ -31,7 +31,17 @@ func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
 
 // Like a machine without power, it refuses no connection.
 func TestASyncDuringAPauseLeavesAClientBothItsReadReplicas(t *testing.T) {
-	knownbug.Fails(t, syncWithoutOne(t, func(_ harness, n *cluster.Node) { n.Pause() }))
+	h := start(t, cluster.Options{Size: 1})
+	other, paused := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(other, 2)
+	paused.Pause()
+	h.awaitListed(other, 1)
+	client := h.client(other)
+	var fault error
+	if h.expect("sync", client.Sync(h.ctx), nil); len(client.Endpoints()) != 2 {
+		fault = fmt.Errorf("after a sync, the client has %v", client.Endpoints())
+	}
+	knownbug.Fails(t, fault)
 }
 
 // startCutOffSpare returns a client that has synced after one of two read replicas was restarted behind a cut.
