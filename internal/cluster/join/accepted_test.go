@@ -3,7 +3,9 @@ package join
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
@@ -63,21 +66,62 @@ func TestAcceptedDisksThatForkedWithinAnEpochAreNotRankedByLength(t *testing.T) 
 	}
 }
 
+// expectRanking has two disks meet, the shorter as a founder and as a read replica. Each reason to wait must have this text.
+func expectRanking(t *testing.T, longer, shorter *starter, want string) {
+	t.Helper()
+	other, err := shorter.nodeStatus()
+	storetest.Must(t, err)
+	longer.compare([]answer{{NodeStatus: other}})
+	reply, err := longer.serveStatus(t.Context(), peer.Identity{}, other.History.Append(nil))
+	var best NodeStatus
+	storetest.Must(t, errors.Join(err, json.Unmarshal(reply, &best)))
+	if _, err := choose([]NodeStatus{other, best}); !strings.Contains(fmt.Sprint(err), want) {
+		t.Errorf("as a founder: got %v, want %s", err, want)
+	}
+	longer.claims.heard = map[string]Claim{"reader": {History: other.History, Milestone: other.Milestone}}
+	if err := requireClaimsMet(best.undigested(), []Claim{longer.situation().claims["reader"]}); !strings.Contains(fmt.Sprint(err), strings.Replace(want, "may each have", "has parted", 1)) {
+		t.Errorf("as a read replica: got %v, want %s", err, want)
+	}
+}
+
 // Promises: fork-3.
 func TestAcceptedDisksThatForkedBeforeACompactionAreNotRankedByLength(t *testing.T) {
 	compaction, err := state.Internal(&pb.CompactionRequest{Revision: 280})
 	storetest.Must(t, err)
 	longer := acceptedWith(t, 2100, map[uint64]state.Command{300: compaction}) // compacted digests go every 2,048 entries
+	expectRanking(t, longer, acceptedAt(t, 20, 0), "is compacted past")
+	expectRanking(t, longer, acceptedAt(t, 290, 10), "<nil>")
+}
+
+// Promises: fork-3.
+func TestPromotedDisksThatForkedBeforeACompactionAreNotRankedByLength(t *testing.T) {
+	compaction, err := state.Internal(&pb.CompactionRequest{Revision: 280})
+	storetest.Must(t, err)
+	longer := acceptedWith(t, 2100, map[uint64]state.Command{300: compaction})
+	storetest.Must(t, longer.store.UpdateIdentity(func(id *datadir.Identity) { id.Regions.Serial = 1 }))
 	shorter, err := acceptedAt(t, 20, 0).nodeStatus()
 	storetest.Must(t, err)
-	reply, err := longer.serveStatus(t.Context(), peer.Identity{}, shorter.History.Append(nil))
-	var best NodeStatus
-	storetest.Must(t, errors.Join(err, json.Unmarshal(reply, &best)))
+	longer.compare([]answer{{NodeStatus: shorter}})
+	best, err := longer.nodeStatus()
+	storetest.Must(t, err)
 	var fault error
 	if _, err := choose([]NodeStatus{shorter, best}); err == nil {
 		fault = errors.New("a disk is chosen, though each has a write that the other lacks")
 	}
 	knownbug.Fails(t, fault)
+}
+
+// A file keeps no digests of a long run of entries that made no revision.
+//
+// Promises: fork-3.
+func TestAcceptedDisksThatForkedBeforeAnIdleTimeAreNotRankedByLength(t *testing.T) {
+	idle := map[uint64]state.Command{}
+	for index := uint64(200); index < 450; index++ {
+		idle[index] = nil
+	}
+	longer := acceptedWith(t, 600, idle)
+	expectRanking(t, longer, acceptedWith(t, 300, nil), "may each have")
+	expectRanking(t, longer, acceptedWith(t, 300, idle), "<nil>")
 }
 
 func (s NodeStatus) undigested() NodeStatus {

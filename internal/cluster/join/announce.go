@@ -17,7 +17,7 @@ func (s *starter) announce(ctx context.Context) {
 		return
 	}
 	claim := Claim{Revision: own.Revision, Replica: s.title(), Member: s.Name, URL: s.PeerURLs[0], Store: own.Store, Cluster: own.Origin, History: own.History}
-	claim.Last.Index, claim.Last.Term = own.Contents.Index, own.Contents.Term
+	claim.Last.Index, claim.Last.Term, claim.Milestone = own.Contents.Index, own.Contents.Term, own.Milestone
 	for urls := s.othersURLs(now.founders(), now.file.members); ; {
 		notices := map[string]contest{}
 		for _, a := range s.survey(ctx, urls) {

@@ -30,6 +30,8 @@ type Claim struct {
 	Store    state.StoreID `json:",omitempty"`
 	Cluster  uint64        `json:",omitempty"`
 	History  epoch.History `json:",omitzero"`
+	// Milestone is that of its file, if that is open. The fourth release sends none.
+	Milestone state.Milestone `json:",omitzero"`
 	// Unapplied counts the entries that only its log has.
 	Unapplied uint64 `json:",omitempty"`
 	// Incomplete is set if its disk is damaged, and may have had more than History.
@@ -39,8 +41,8 @@ type Claim struct {
 	// Listing is there only in the answer to a request for it.
 	Listing listing `json:",omitzero"`
 
-	// forked is set if the file of the founder that heard the claim shows another history.
-	forked bool
+	// kinship is what the file of the founder that heard the claim shows.
+	kinship kinship
 }
 
 // A listing has the replicas that a storage file knows of.
@@ -186,6 +188,9 @@ func (s situation) claimsOnFile() []Claim {
 		switch {
 		case c.Last.Index == 0, s.founders()[c.Member] != nil: // a founder speaks for itself
 		case !c.otherThan(s.file.cluster):
+			if c.kinship == forgotten && s.givesUp(c) {
+				c.kinship = unrefuted
+			}
 			own = append(own, c)
 		case stranger, c.inheritedBy(s.file.cluster, s.disk.Accepted):
 		case c.precedes(s.file.cluster, s.disk.Accepted) && s.givesUp(c): // it may have to go on serving its own cluster

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -23,6 +22,8 @@ func (s situation) found() decision {
 	switch {
 	case err != nil:
 		return waitFor(err)
+	case outdone(self) && !best.comparedWith(self):
+		return waitFor(notYetf("%q has yet to compare its disk with this one", best.Name))
 	case outdone(self):
 		return decision{step: stepYield, why: fmt.Errorf("founder %q has newer data", best.Name)}
 	case best.ID != self.ID || slices.ContainsFunc(founders, outdone):
@@ -187,9 +188,10 @@ func choose(founders []NodeStatus) (NodeStatus, error) {
 		case s.Disputed || best.Disputed: // the longer log may be on the wrong state
 			return best, notYetf("%q and %q have different data, and their cluster was in dispute, so either may be wrong: "+
 				"keep the most advanced disk of the right side, move the other data directories away, and accept empty ones in their place", best.Name, s.Name)
-		case epoch.Rank(best.history(), s.history()) != epoch.Behind:
-			return best, notYetf("%q at revision %d and %q at revision %d may each have writes that the other lacks: "+
-				"move away the data directory that you do not want, and accept an empty one in its place", best.Name, best.Revision, s.Name, s.Revision)
+		default:
+			if err := requireKin(best, s); err != nil {
+				return best, err
+			}
 		}
 	}
 	return best, nil

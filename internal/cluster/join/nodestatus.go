@@ -46,6 +46,9 @@ type NodeStatus struct {
 	// History has the entries that an accepted disk's Contents came from.
 	History  epoch.History `json:",omitzero"`
 	Restored bool          `json:",omitempty"` // see datadir.Identity
+	// Milestone is that of an accepted disk's file, and Kin what that shows of the other founders' disks, by ID. The fourth release has neither.
+	Milestone state.Milestone    `json:",omitzero"`
+	Kin       map[uint64]kinship `json:",omitempty"`
 	// Disputed is set if an accepted disk's state was in dispute.
 	Disputed bool `json:",omitempty"`
 	// Listening is set while it waits to hear from a surviving member.
@@ -124,6 +127,7 @@ func (s situation) nodeStatus() NodeStatus {
 	if !own.Accepted {
 		return own
 	}
+	own.Milestone, own.Kin = s.file.milestone, s.kin
 	if takeover, promoted := s.disk.Regions.LastTakeover(); promoted {
 		own.Kept = takeover.Kept
 	}

@@ -43,6 +43,7 @@ type fileSummary struct {
 	readReplicas []state.ReadReplica
 	version      compat.Version
 	versionHeld  bool
+	milestone    state.Milestone
 }
 
 // calls is what other replicas have told a disk since it started.
@@ -56,6 +57,8 @@ type calls struct {
 	survivor string
 	// claims has what replicas that are no founders have said of their disks, by peer URL.
 	claims map[string]Claim
+	// kin is what the file has shown of the accepted disks that answered the last survey, by ID.
+	kin map[uint64]kinship
 	// later is the listing of the most advanced of those, if it is ahead of this disk.
 	later listing
 	// convertedElsewhere has the Converted of all who answered the last survey.

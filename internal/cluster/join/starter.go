@@ -37,6 +37,7 @@ type starter struct {
 	stranded atomic.Bool
 	// convertedElsewhere is that of the situation.
 	convertedElsewhere atomic.Pointer[[]string]
+	kin                atomic.Pointer[map[uint64]kinship] // see calls
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
 	// formerVolume is that of the situation.
@@ -63,13 +64,14 @@ func summarize(disk *store.Store) (fileSummary, error) {
 	view := disk.Backend.Pin()
 	defer view.Release()
 	f := fileSummary{revision: view.Mark().Revision}
-	var errs [6]error
+	var errs [7]error
 	f.cluster, errs[0] = state.ClusterID(view)
 	f.store, errs[1] = state.StoreOf(view)
 	f.members, errs[2] = state.Members(view)
 	f.readReplicas, errs[3] = state.ReadReplicas(view)
 	f.version, errs[4] = state.ClusterVersion(view)
 	f.versionHeld, errs[5] = state.VersionHeld(view)
+	f.milestone, errs[6] = state.MilestoneOf(view)
 	return f, errors.Join(errs[:]...)
 }
 
@@ -80,7 +82,7 @@ func (s *starter) situation() situation {
 	now.listening = s.listener.listening()
 	now.claims, now.later = s.claims.all()
 	for url, c := range now.claims {
-		c.forked = epoch.Compare(s.store.DigestedFor(now.disk.Accepted, c.History), c.History) == epoch.Forked
+		c.kinship = s.kinshipOf(c.History, c.Milestone)
 		now.claims[url] = c
 	}
 	var recent bool
@@ -89,6 +91,9 @@ func (s *starter) situation() situation {
 	}
 	if survivor := s.survivor.Load(); survivor != nil {
 		now.survivor = *survivor
+	}
+	if kin := s.kin.Load(); kin != nil {
+		now.kin = *kin
 	}
 	if urls := s.convertedElsewhere.Load(); urls != nil {
 		now.convertedElsewhere = *urls
@@ -173,6 +178,9 @@ func (s *starter) observe(ctx context.Context) (situation, error) {
 		converted = append(converted, a.Converted...)
 	}
 	s.convertedElsewhere.Store(&converted)
+	if before.recovering() {
+		s.compare(answers)
+	}
 	after := s.situation()
 	after.answers = answers
 	return after, nil

@@ -39,6 +39,6 @@
 | [reverted-voter-forgets-its-standby](reverted-voter-forgets-its-standby.md) | A reverted voter served beside its promoted standby | fixed |
 | [accept-skips-an-unstarted-member](accept-skips-an-unstarted-member.md) | `accept` went on without a listed member that had no name yet | fixed |
 | [damaged-read-replica-passes-for-behind](damaged-read-replica-passes-for-behind.md) | A read replica with a damaged log passed for one that was behind | fixed |
-| [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranks forked disks by length after a compaction | open |
+| [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranked forked disks by length after a compaction | open in part |
 | [survivor-passes-for-the-member-at-its-address](survivor-passes-for-the-member-at-its-address.md) | `accept` skips a member whose address a survivor has taken | open |
 | [removed-members-disk-waits-for-nobody](removed-members-disk-waits-for-nobody.md) | A removed member's disk does not wait for the only member left | open |
