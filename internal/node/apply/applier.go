@@ -195,11 +195,11 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 }
 
 // install publishes a new file. It runs between two batches, so no batch spans two files.
-func (a *Applier) install(s swap, observer Observer) {
+func (a *Applier) install(s swap, observer Observer) error {
 	if s.commit != nil {
 		if err := s.commit(); err != nil {
 			s.done <- err
-			return
+			return err
 		}
 	}
 	a.backend.Install(s.file)
@@ -209,6 +209,7 @@ func (a *Applier) install(s swap, observer Observer) {
 	a.skipTo(view.Mark())
 	a.handover.Swapped(view)
 	s.done <- nil
+	return nil
 }
 
 // applyNext applies one batch of the oldest task.

@@ -7,6 +7,7 @@ package apply
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
@@ -40,15 +41,17 @@ func (a *Applier) applyLong(ctx context.Context, t *task, observer Observer) err
 		a.longEnded.Store(new(time.Now()))
 		a.long.Store(0)
 	}()
-	done := make(chan error, 1)
-	go func() { done <- a.applyAlone(ctx, t, observer) }()
+	b, done := a.backend.BeginLarge(ctx), make(chan error, 1)
+	go func() { done <- a.applyAlone(ctx, b, t, observer) }()
 	var err error
 	select {
 	case err = <-done:
 	case s := <-a.swaps:
 		cancel()
 		err = <-done
-		a.install(s, observer)
+		if refused := a.install(s, observer); refused != nil && err != nil && b.Spilled() { // only a start can take the spill back
+			return fmt.Errorf("a large write was broken off for a file that could not be installed: %w", refused)
+		}
 	}
 	if errors.Is(err, context.Canceled) {
 		return nil
@@ -56,8 +59,8 @@ func (a *Applier) applyLong(ctx context.Context, t *task, observer Observer) err
 	return err
 }
 
-func (a *Applier) applyAlone(ctx context.Context, t *task, observer Observer) error {
-	b, e := a.backend.BeginLarge(ctx), t.entries[0]
+func (a *Applier) applyAlone(ctx context.Context, b *backend.Batch, t *task, observer Observer) error {
+	e := t.entries[0]
 	version, err := state.ClusterVersion(b)
 	if err != nil {
 		return err

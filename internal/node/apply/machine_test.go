@@ -29,7 +29,9 @@ func check(t testing.TB, err error) {
 
 func newMachine(t testing.TB) *machine { return newMachineIn(t, t.TempDir()) }
 
-func newMachineIn(t testing.TB, dir string) *machine {
+func newMachineIn(t testing.TB, dir string) *machine { return newMachineAt(t, dir, compat.Newest) }
+
+func newMachineAt(t testing.TB, dir string, version compat.Version) *machine {
 	file, err := backend.Open(backend.Options{
 		Dir: dir, Quota: 8 << 30, Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
@@ -38,7 +40,7 @@ func newMachineIn(t testing.TB, dir string) *machine {
 	t.Cleanup(func() { check(t, file.Close()) })
 	a := New(file, func(backend.Reader) error { return nil })
 	if a.Applied() == 0 {
-		check(t, a.Found(7, []state.Member{{ID: 1, Name: "one", PeerURLs: []string{"http://one"}}}, 0, compat.Newest))
+		check(t, a.Found(7, []state.Member{{ID: 1, Name: "one", PeerURLs: []string{"http://one"}}}, 0, version))
 	}
 	return &machine{Applier: a, t: t, last: a.Applied()}
 }
