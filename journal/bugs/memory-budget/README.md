@@ -36,3 +36,4 @@
 | [limit-changes-the-order-of-ties](limit-changes-the-order-of-ties.md) | A limit changes the order of ties in a long sorted range | open |
 | [small-read-refused-beside-large-puts](small-read-refused-beside-large-puts.md) | A small read failed beside its client's large puts | fixed |
 | [late-sweep-takes-a-reader-for-stalled](late-sweep-takes-a-reader-for-stalled.md) | After a late sweep, a steady reader was taken for stalled | fixed |
+| [small-request-of-many-messages](small-request-of-many-messages.md) | A small request that decoded to many messages escaped the budget | fixed |
