@@ -111,6 +111,11 @@ func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, att
 	}
 }
 
+// ordered logs an operator's order that changes something.
+func (w observer) ordered(call *rpc.Stream, order string, err error) {
+	w.changed(activity.Members, call, err, activity.Clipped("order", order))
+}
+
 func (w observer) changedMember(call *rpc.Stream, change state.MemberChange, err error) {
 	attrs := []slog.Attr{activity.HexID("member", change.ID)}
 	if urls := change.Member.PeerURLs; len(urls) > 0 {

@@ -70,6 +70,7 @@ func (d *drainer) begin(_ any, ctx context.Context, decode func(any) error, _ gr
 		return nil, status.Error(codes.FailedPrecondition, "swapline: "+obstacle)
 	}
 	if !d.begun.Swap(true) {
+		d.observer.ordered(rpc.StreamOf(ctx), "drain", nil)
 		d.asked <- over.AsDuration()
 	}
 	return new(emptypb.Empty), nil

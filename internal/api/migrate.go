@@ -5,6 +5,9 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/swapline/swapline/internal/migrate"
+	"github.com/swapline/swapline/internal/rpc"
 )
 
 const migrationServiceName = "swapline.Migration"
@@ -19,6 +22,9 @@ func (s *server) migrationService() *grpc.ServiceDesc {
 			return nil, err
 		}
 		report, err := s.replica.Migration().Order(ctx, s.credential(ctx), order.Value)
+		if migrate.DecodeOrder(order.Value).Verb == migrate.Cut {
+			s.observer.ordered(rpc.StreamOf(ctx), string(migrate.Cut), err)
+		}
 		return wrapperspb.Bytes(report), err
 	}
 	return &grpc.ServiceDesc{ServiceName: migrationServiceName, Methods: []grpc.MethodDesc{{MethodName: "Order", Handler: order}}}

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/cluster/region"
 	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -20,9 +21,12 @@ import (
 var errMigrating = status.Error(codes.FailedPrecondition, "swapline: finish the migration from etcd first")
 
 func (s adminService) region(ctx context.Context, order admin.RegionOrder) (report region.Report, _ error) {
-	err := s.mayOrder(ctx, order)
-	if err == nil {
-		report, err = s.replica.Regions().Obey(ctx, order.Order)
+	if err := s.mayOrder(ctx, order); err != nil {
+		return report, refusal.AsStatus(err)
+	}
+	report, err := s.replica.Regions().Obey(ctx, order.Order)
+	if order.Verb != region.Status && !order.DryRun {
+		s.observer.ordered(rpc.StreamOf(ctx), string(order.Verb), err)
 	}
 	return report, refusal.AsStatus(err)
 }

@@ -161,7 +161,7 @@ func (r *Router) ServeIndex(ctx context.Context, _ []byte) ([]byte, error) {
 // Order has the leader carry out a [Order], and returns its [Report]. Both are in JSON.
 // The status needs no right, since nobody can log in while users are being copied or etcd is down.
 func (r *Router) Order(ctx context.Context, c state.Credential, encoded []byte) ([]byte, error) {
-	if decodeOrder(encoded).Verb != Status {
+	if DecodeOrder(encoded).Verb != Status {
 		if err := r.Refusal(); err != nil {
 			return nil, err
 		}
@@ -172,8 +172,8 @@ func (r *Router) Order(ctx context.Context, c state.Credential, encoded []byte) 
 	return r.ServeOrder(ctx, encoded)
 }
 
-// decodeOrder gives a malformed order no verb, for which the leader refuses it.
-func decodeOrder(encoded []byte) (order Order) {
+// DecodeOrder gives a malformed order no verb, for which the leader refuses it.
+func DecodeOrder(encoded []byte) (order Order) {
 	if json.Unmarshal(encoded, &order) != nil {
 		return Order{}
 	}
@@ -185,7 +185,7 @@ func (r *Router) ServeOrder(ctx context.Context, encoded []byte) (reply []byte, 
 	err := r.opts.Leader.Forwarder.Run(ctx, route.Request{
 		Timeout: 3 * r.opts.Leader.Forwarder.ElectionTimeout,
 		Here: func(ctx context.Context) error {
-			report, err := r.local.Obey(ctx, decodeOrder(encoded))
+			report, err := r.local.Obey(ctx, DecodeOrder(encoded))
 			if err == nil {
 				reply, err = json.Marshal(report)
 			}

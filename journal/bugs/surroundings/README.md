@@ -26,3 +26,4 @@
 | [old-leaders-reply-to-many-puts](old-leaders-reply-to-many-puts.md) | An old leader's reply to 256 puts crashed an upgraded replica | fixed |
 | [hung-archive-disk](hung-archive-disk.md) | A hung archive disk kept its replica from starting | fixed |
 | [space-in-follow-prefix](space-in-follow-prefix.md) | A space after a comma made a partial replica hold the wrong prefix | fixed |
+| [orders-are-not-logged](orders-are-not-logged.md) | Drains, upgrades, promotions and cuts were not logged with their caller | fixed |
