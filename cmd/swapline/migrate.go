@@ -151,6 +151,10 @@ func (c migrateTarget) describe(r migrate.Report) string {
 		fmt.Fprintf(&text, "Swapline took over at revision %d. Stop every member of etcd: it is fenced, but still answers reads and keep-alives.\n", r.Revision)
 	case r.Diverged():
 		text.WriteString("The migration has failed, and this cluster refuses all clients.\n")
+	case r.Cutting():
+		fmt.Fprintf(&text, "A cut is under way, at revision %d.\n", r.Revision)
+	case r.Serves() && len(r.Problems) > 0 && r.Revision < r.EtcdRevision:
+		fmt.Fprintf(&text, "Held up at revision %d, %d behind etcd.\n", r.Revision, r.EtcdRevision-r.Revision)
 	case r.Serves():
 		fmt.Fprintf(&text, "Following etcd at revision %d, %d behind. Clients can move over.\n", r.Revision, r.EtcdRevision-r.Revision)
 	case r.FetchedBytes < r.SnapshotBytes:

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
@@ -20,7 +21,12 @@ const (
 	entryBytes    = 512 << 10
 	entriesAtOnce = 8
 
+	// maxValueBytes leaves room in a frame for the rest of an entry.
+	maxValueBytes = peer.MaxFrame - 2*entryBytes
+
 	copyingKeys = "copying keys"
+	// tooLarge is for anyone to read, so it does not name the key.
+	tooLarge = "the %s written at revision %d has %d bytes, and Swapline allows %d: delete it from etcd, and compact past the deletion with `etcdctl compact --physical`"
 )
 
 // A keyCopier copies etcd's keys and their history: from a snapshot, and then by a watch.
@@ -67,9 +73,11 @@ func (k *keyCopier) storeWhole(ctx context.Context, changes []state.Change) erro
 // store commits those of the changes that the mirror lacks, and shows the revisions up to whole as it gets to them. It tries until ctx ends.
 func (k *keyCopier) store(ctx context.Context, changes []state.Change, whole int64) error {
 	for _, c := range changes {
-		if len(c.Key) > schema.MaxKeyBytes { // the message is for anyone, so it does not name the key
-			return fmt.Errorf("the key written at revision %d has %d bytes, and Swapline allows %d: delete it from etcd, and compact past the deletion with `etcdctl compact --physical`",
-				c.ModRevision, len(c.Key), schema.MaxKeyBytes)
+		if len(c.Key) > schema.MaxKeyBytes {
+			return fmt.Errorf(tooLarge, "key", c.ModRevision, len(c.Key), schema.MaxKeyBytes)
+		}
+		if len(c.Value) > maxValueBytes {
+			return fmt.Errorf(tooLarge, "value", c.ModRevision, len(c.Value), maxValueBytes)
 		}
 	}
 	for {

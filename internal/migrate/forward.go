@@ -94,10 +94,11 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 		if err := p.awaitCertainty(ctx); err != nil {
 			return nil, unavailable(err)
 		}
+		before := p.mark().Revision
 		reply, err := p.call(ctx, request)
 		switch {
-		case errors.Is(err, rpctypes.ErrGRPCNoSpace) && !p.isFull(ctx):
-			return nil, route.ErrUnknown // and not a refusal, since an etcd that was full a moment ago may have made the write
+		case errors.Is(err, rpctypes.ErrGRPCNoSpace) && (!p.isFull(ctx) || p.mayHaveMade(ctx, request, before)):
+			return nil, route.ErrUnknown
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
 			return reply, outcome(err)
 		case p.record.Load().Phase == state.Following && !wait.Sleep(ctx, retryPause): // a failed cut's fence is about to be lifted
@@ -117,6 +118,17 @@ func (p *proxy) isFull(ctx context.Context) bool {
 	}
 	alarms, _ := p.etcd.Alarms(ctx)
 	return slices.ContainsFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE && !p.isFence(a, cuts) })
+}
+
+// mayHaveMade reports whether etcd may have carried out a request since a revision. It makes those that take it
+// past its quota, and gives them the error of those that it refuses.
+func (p *proxy) mayHaveMade(ctx context.Context, request proto.Message, since int64) bool {
+	if grant, ok := request.(*pb.LeaseGrantRequest); ok && grant.ID != 0 {
+		ttls, _, err := p.etcd.GrantedTTLs(ctx, []int64{grant.ID})
+		return err != nil || ttls[0] > 0
+	}
+	revision, err := p.etcd.Revision(ctx)
+	return err != nil || revision != since
 }
 
 // call answers for the fence once a cut has begun, which can thus wait for the calls under way, and until all of the fence is lifted.

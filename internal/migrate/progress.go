@@ -34,6 +34,9 @@ type Report struct {
 // Done reports whether this cluster has taken over.
 func (r Report) Done() bool { return r.Phase == phaseNames[state.Migrated] }
 
+// Cutting reports whether a cut has begun, and has neither been made nor failed.
+func (r Report) Cutting() bool { return r.Phase == phaseNames[state.Cutting] }
+
 // Diverged reports whether the migration has failed for good, with [ErrDiverged].
 func (r Report) Diverged() bool { return r.Phase == phaseNames[state.Diverged] }
 

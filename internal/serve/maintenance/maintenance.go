@@ -21,7 +21,7 @@ var errNotPurged = status.Error(codes.Unavailable,
 	"swapline: the file was defragmented, but this replica cannot prove that it has applied every compaction, so it may still hold compacted values")
 
 var errNoBackup = status.Error(codes.Unavailable,
-	"swapline: this replica cannot prove that its state is current: back up another, or stop this one and copy its storage file")
+	"swapline: this replica cannot prove that its state is current: back up another, or stop this one and copy its data directory")
 
 // File is a running replica's storage file.
 type File struct {
@@ -64,5 +64,12 @@ func (f File) Checkpoint(ctx context.Context) (*backend.Checkpoint, error) {
 		return nil, refusal.AsStatus(err)
 	}
 	checkpoint, err := f.Store.Backend.Checkpoint(ctx)
-	return checkpoint, refusal.AsStatus(err)
+	if err != nil {
+		return nil, refusal.AsStatus(err)
+	}
+	if err := checkpoint.Check(state.RequireCopied); err != nil { // as a restore would
+		checkpoint.Release()
+		return nil, refusal.AsStatus(err)
+	}
+	return checkpoint, nil
 }

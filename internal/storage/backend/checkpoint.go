@@ -111,6 +111,11 @@ func (c *Checkpoint) use(read func(*base) error) error {
 	return read(b)
 }
 
+// Check returns what check finds in the image's state.
+func (c *Checkpoint) Check(check func(Reader) error) error {
+	return c.use(func(b *base) error { return check(b.reader()) })
+}
+
 // A PieceFunc takes bytes that belong at an offset of an image. They are valid only during the call.
 type PieceFunc func(offset int64, piece []byte) error
 

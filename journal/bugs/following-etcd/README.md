@@ -39,3 +39,6 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [backup-lacks-granted-leases](backup-lacks-granted-leases.md) | A backup from before the cut lacked leases that Swapline had granted | fixed |
 | [user-who-changes-roles-is-denied](user-who-changes-roles-is-denied.md) | Before the cut, a user who changed roles was denied, and reads failed | fixed |
 | [dead-keep-alives-cost-live-leases](dead-keep-alives-cost-live-leases.md) | Before the cut, keep-alives of dead leases cost others their live ones | fixed |
+| [write-that-fills-etcd-is-called-refused](write-that-fills-etcd-is-called-refused.md) | A write that filled etcd was called refused, and applied | fixed |
+| [backup-of-half-a-revision](backup-of-half-a-revision.md) | A backup was saved that no restore would take | fixed |
+| [huge-value-stops-the-copy-without-a-reason](huge-value-stops-the-copy-without-a-reason.md) | A value of 70 MiB stopped the copy without a reason, and the status invited clients | fixed |
