@@ -43,6 +43,7 @@ import (
 	"github.com/swapline/swapline/internal/serve/token"
 	writepath "github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // messageSlack is how much larger than a write any message from a client may be, as in etcd.
@@ -119,12 +120,15 @@ func Serve(ctx context.Context, opts Options) error {
 	s.stopping.Store(true)
 	front.Drain() // first, so that clients reopen their streams elsewhere
 	s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped)
-	defer time.AfterFunc(streamGrace, func() {
-		s.streams.close(rpctypes.ErrGRPCStopped)
-		s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped) // those that were on their way
-	}).Stop()
 	deadline, stop := s.replica.Shutdown().Grace(drainTimeout)
 	defer stop()
+	defer time.AfterFunc(streamGrace, func() {
+		s.streams.close()
+		s.replica.Watches().MoveAll(rpctypes.ErrGRPCStopped) // those that were on their way
+		for wait.Sleep(deadline, streamGrace) {
+			s.streams.close()
+		}
+	}).Stop()
 	front.Shutdown(deadline)
 	err = group.Wait()
 	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastReportTimeout)

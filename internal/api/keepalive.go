@@ -295,6 +295,9 @@ func (k *keepAliveStream) send(answers []*keepAlive) error {
 		}
 		k.gone[first.id] = time.Now()
 	}
+	if !k.answered {
+		defer k.streams.noteAnswer(k.call)
+	}
 	reply := &pb.LeaseKeepAliveResponse{Header: k.header(revision)}
 	return k.call.SendAll(k.slack(answers), func(yield func(proto.Message) bool) {
 		for _, one := range answers {

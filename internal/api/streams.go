@@ -4,9 +4,12 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/cluster/health"
@@ -22,7 +25,7 @@ type streams struct {
 
 	mu     sync.Mutex
 	open   map[*rpc.Stream]lasting
-	closed error // why no more may open
+	closed bool // no more may open
 }
 
 // lasting is what is known of one stream.
@@ -32,7 +35,14 @@ type lasting struct {
 	// watches is set for a watch, and resumable if its client would resume that elsewhere.
 	watches   *watch.Stream
 	resumable bool
+	// awaitedUntil is set until a stream of keep-alives has given its first answer, which may be all that its caller wants.
+	awaitedUntil time.Time
 }
+
+// errLeaving is not one of etcd's errors, after which its Go client would not repeat a single keep-alive.
+var errLeaving = status.Error(codes.Unavailable, "swapline: this replica is stopping")
+
+func renews(call *rpc.Stream) bool { return call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName }
 
 func newStreams(r *replica.Replica) *streams {
 	return &streams{replica: r, open: map[*rpc.Stream]lasting{}}
@@ -63,10 +73,17 @@ func (s *streams) park(call *rpc.Stream, step func() error, done func()) error {
 func (s *streams) add(call *rpc.Stream) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed == nil {
+	switch {
+	case s.closed && renews(call):
+		return errLeaving
+	case s.closed:
+		return rpctypes.ErrGRPCStopped
+	case renews(call):
+		s.open[call] = lasting{awaitedUntil: time.Now().Add(firstAnswerGrace)}
+	default:
 		s.open[call] = lasting{}
 	}
-	return s.closed
+	return nil
 }
 
 func (s *streams) remove(call *rpc.Stream) {
@@ -80,6 +97,9 @@ func (s *streams) remove(call *rpc.Stream) {
 
 // spare leaves a stream that ends by itself to do so at a stop.
 func (s *streams) spare(call *rpc.Stream) { s.describe(call, lasting{spared: true}) }
+
+// noteAnswer says that a stream of keep-alives has given its first answer.
+func (s *streams) noteAnswer(call *rpc.Stream) { s.describe(call, lasting{}) }
 
 // noteWatches marks a stream as a watch, which its hub ends at a stop.
 func (s *streams) noteWatches(call *rpc.Stream, watches *watch.Stream) {
@@ -103,25 +123,28 @@ func (s *streams) snapshot() map[*rpc.Stream]lasting {
 }
 
 // sendAway ends a stream of watches or keep-alives as a stop would. Others end by themselves.
+// One whose first answer is awaited is left for a later call.
 func (s *streams) sendAway(call *rpc.Stream) {
 	s.mu.Lock()
-	watches := s.open[call].watches
+	stream, open := s.open[call]
 	s.mu.Unlock()
-	if watches != nil {
-		watches.Move(rpctypes.ErrGRPCStopped)
-	} else if call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName {
-		call.End(rpctypes.ErrGRPCStopped)
+	if stream.watches != nil {
+		stream.watches.Move(rpctypes.ErrGRPCStopped)
+	} else if open && renews(call) && time.Now().After(stream.awaitedUntil) {
+		call.End(errLeaving)
 	}
 }
 
-// close ends every stream that is not spared, and refuses new ones, with err.
-func (s *streams) close(err error) {
+// close refuses new streams, and ends those that are not spared or awaited.
+func (s *streams) close() {
 	s.mu.Lock()
-	s.closed = err
+	s.closed = true
 	s.mu.Unlock()
 	for call, stream := range s.snapshot() {
-		if !stream.spared {
-			call.End(err)
+		if renews(call) {
+			s.sendAway(call)
+		} else if !stream.spared {
+			call.End(rpctypes.ErrGRPCStopped)
 		}
 	}
 }

@@ -10,6 +10,8 @@ const (
 	lastReportTimeout = 500 * time.Millisecond
 	// streamGrace is how long streams that never end by themselves go on after a stop has begun.
 	streamGrace = 200 * time.Millisecond
+	// firstAnswerGrace is how long after its opening a stream of keep-alives that has had no answer outlasts a drain or a stop.
+	firstAnswerGrace = 2 * time.Second
 )
 
 // For auth.go.

@@ -13,9 +13,15 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
@@ -163,4 +169,60 @@ func TestDrainCommandsThatStartTogetherTakeTurns(t *testing.T) {
 		}
 		s.must(n.Restart())
 	}
+}
+
+// Half of the callers have no library that would repeat a keep-alive.
+func TestNeitherADrainNorAStopFailsASingleKeepAlive(t *testing.T) {
+	s := start(t, 5)
+	client := s.goClient(s.Nodes()...)
+	lease, err := client.Grant(s.within(patience), 600)
+	s.must(err)
+	_, followers := s.roles()
+	plain := s.plainConnectionToAll()
+	s.SetLinks(s.Nodes(), s.Nodes(), cluster.Link{Delay: 20 * time.Millisecond})
+	renewals := []func(context.Context) error{
+		func(ctx context.Context) error { _, err := client.KeepAliveOnce(ctx, lease.ID); return err },
+		func(ctx context.Context) error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			stream, err := pb.NewLeaseClient(plain).LeaseKeepAlive(ctx)
+			if err == nil {
+				_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}) // Recv has the reason
+				_, err = stream.Recv()
+			}
+			return err
+		},
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	for i := range 40 {
+		running.Go(func() {
+			var err error
+			for err == nil {
+				err = renewals[i%2](ctx)
+			}
+			if ctx.Err() == nil {
+				t.Errorf("caller %d: %v", i, err)
+			}
+		})
+	}
+	if output, err := s.drain(followers[0], "--over=0s"); err != nil {
+		t.Fatalf("drain ended with %v: %s", err, output)
+	}
+	s.must(followers[1].Terminate(s.within(patience)))
+}
+
+func (s *stage) plainConnectionToAll() *grpc.ClientConn {
+	all, addresses := manual.NewBuilderWithScheme("all"), []resolver.Address{}
+	for _, n := range s.Nodes() {
+		addresses = append(addresses, resolver.Address{Addr: strings.TrimPrefix(n.ClientURL, "http://")})
+	}
+	all.InitialState(resolver.State{Addresses: addresses})
+	conn, err := grpc.NewClient("all:///", grpc.WithResolvers(all), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy":"round_robin"}`))
+	s.must(err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	return conn
 }

@@ -21,3 +21,4 @@
 | [outside-watch-gets-a-compacted-previous-value](outside-watch-gets-a-compacted-previous-value.md) | A partial replica's watch gave a compacted previous value | fixed |
 | [outside-watch-is-never-balanced](outside-watch-is-never-balanced.md) | A stream that watched outside a partial replica's prefixes was never balanced | fixed |
 | [observe-skips-values-at-a-stop](observe-skips-values-at-a-stop.md) | Observe skipped values just before a clean stop | fixed |
+| [drain-fails-single-keep-alives](drain-fails-single-keep-alives.md) | A drain or a stop failed single keep-alives | fixed |
