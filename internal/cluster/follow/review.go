@@ -34,6 +34,8 @@ func (b beat) routeThrough(sender peer.Address) route.Route {
 func (s *session) review(ctx context.Context) *feed {
 	// The top of a stale branch moves first, and takes the rest along.
 	stale, leaving, climbInterval := 0, 0, minClimbInterval
+	calls := time.NewTicker(blockagePause)
+	defer calls.Stop()
 	for climbAt := time.Now().Add(about(climbInterval)); ; {
 		var upstream beat
 		select {
@@ -44,13 +46,19 @@ func (s *session) review(ctx context.Context) *feed {
 				return other
 			}
 			continue
+		case <-calls.C:
+			if other := s.replaceBlocked(ctx); other != nil {
+				s.end(errBlocked)
+				return other
+			}
+			continue
 		case <-ctx.Done():
 			return nil
 		}
 		if stale++; upstream.timely() {
 			stale = 0
 		}
-		look := s.newSearch()
+		look, find := s.newSearch(), s.look
 		switch depth := len(upstream.Path); {
 		case stale == 1 && (upstream.Strained || upstream.heldUp), stale > 0 && stale%(staleBeats*max(depth, 1)) == 0:
 			look.request.Desperate = time.Duration(stale)*beatInterval > desperateAfter
@@ -62,7 +70,7 @@ func (s *session) review(ctx context.Context) *feed {
 			climbInterval = min(2*climbInterval, maxClimbInterval)
 			climbAt = time.Now().Add(about(climbInterval))
 			if s.foreign(upstream) {
-				if home := s.look(ctx, s.homeward()); home != nil {
+				if home := s.lookPastBlocked(ctx, s.homeward()); home != nil {
 					s.end(errBetter)
 					return home
 				} else if !upstream.worthLeaving() {
@@ -72,13 +80,14 @@ func (s *session) review(ctx context.Context) *feed {
 				look.request.Within = s.Zone
 			}
 			look.maxPath = depth - 1 // under the leader this is zero, which is no limit
+			find = s.lookPastBlocked
 		default:
 			continue
 		}
 		if upstream.heldUp {
 			look.avoid(s.feed)
 		}
-		if better := s.look(ctx, look); better != nil {
+		if better := find(ctx, look); better != nil {
 			s.end(errBetter)
 			return better
 		}

@@ -53,6 +53,8 @@ const (
 	// The pause between searches for a better place grows between these, since in a full tree there is none to find.
 	minClimbInterval = 2 * time.Second
 	maxClimbInterval = time.Minute
+	// blockagePause lies between two looks at whether calls to the upstream fail.
+	blockagePause = 500 * time.Millisecond
 )
 
 // For room.go.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
 // blockage finds a leader that takes no calls. But for term, it is used inside drive.
@@ -66,8 +67,8 @@ func (b *blockage) blocked(ctx context.Context, leader uint64, others []uint64) 
 		in := n.inlet(id)
 		return in != nil && n.prober.provesAlive(ctx, in, n.HeartbeatInterval+2*in.conn.RoundTrip())
 	}
-	return len(others) > 0 && quick(leader) && !n.Network.TakesCalls(ctx, leader) && quick(leader) &&
-		slices.ContainsFunc(others, func(id uint64) bool { return quick(id) && n.Network.TakesCalls(ctx, id) })
+	return len(others) > 0 && quick(leader) && !n.Network.TakesCalls(ctx, peer.Address{Member: leader}) && quick(leader) &&
+		slices.ContainsFunc(others, func(id uint64) bool { return quick(id) && n.Network.TakesCalls(ctx, peer.Address{Member: id}) })
 }
 
 func (b *blockage) handOver(status raft.BasicStatus) {
@@ -76,10 +77,12 @@ func (b *blockage) handOver(status raft.BasicStatus) {
 		return
 	}
 	reports := n.peers.recent(health.ReportLifetime)
-	if !hasMajority(n.voters, func(id uint64) bool { return reports[id].BlockedTerm == status.GetTerm() }) || !n.Health.CanElect() {
+	complains := func(id uint64) bool { return reports[id].BlockedTerm == status.GetTerm() }
+	if !hasMajority(n.voters, complains) || !n.Health.CanElect() {
 		return
 	}
-	if next, fit := n.Succession.successor(); fit {
+	sameSide := slices.DeleteFunc(slices.Clone(n.voters), complains) // of whatever is in the way
+	if next, fit := n.Succession.successor(sameSide...); fit {
 		n.Logger.Warn("handing over the lead, since most voters' calls do not arrive here: check the MTU and the firewall", "to", hexID(next))
 		b.rested = time.Now().Add(handOverRest * n.ElectionTimeout)
 		n.raft.TransferLeader(next)

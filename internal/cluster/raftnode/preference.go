@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
 // A hand-over that fails holds up writes for an election timeout, so the next waits for this many.
@@ -71,7 +73,7 @@ func (p *preference) test(voters []uint64) {
 	p.testing = true
 	n.tasks.Go(func() {
 		reached := raft.None
-		if i := slices.IndexFunc(voters, func(id uint64) bool { return n.Network.TakesCalls(n.ctx, id) }); i >= 0 {
+		if i := slices.IndexFunc(voters, func(id uint64) bool { return n.Network.TakesCalls(n.ctx, peer.Address{Member: id}) }); i >= 0 {
 			reached = voters[i]
 		}
 		n.drive(func() { p.reached, p.testing, p.retest = reached, false, time.Now().Add(blockagePause) })

@@ -21,11 +21,15 @@ func (s *stage) loseUpstreamFarAway(replica *node) (upstream *node) {
 	for range 2 {
 		s.eventually("renew", func() error { _, err := s.renewOnce(replica, bystanderLease); return err })
 	}
-	log, others := replica.Log(), s.Others(replica)
-	line, _, _ := strings.Cut(log[strings.LastIndex(log, "following an upstream"):], "\n")
-	upstream = others[slices.IndexFunc(others, func(n *node) bool { return strings.Contains(line, n.PeerURL) })]
+	upstream = s.upstreamOf(replica)
 	upstream.Pause()
 	return upstream
+}
+
+func (s *stage) upstreamOf(replica *node) *node {
+	log, others := replica.Log(), s.Others(replica)
+	line, _, _ := strings.Cut(log[strings.LastIndex(log, "following an upstream"):], "\n")
+	return others[slices.IndexFunc(others, func(n *node) bool { return strings.Contains(line, n.PeerURL) })]
 }
 
 func TestReadReplicaWhosePathHasJustGrownKeepsItsKeepAliveStreamsWhileItMoves(t *testing.T) {

@@ -127,3 +127,36 @@ func TestLeadPassesOverABlockedVoterToTheNextPriority(t *testing.T) {
 	s.must(err)
 	s.awaitLeaderAmong(next)
 }
+
+func (s *stage) putFullPackets(at *node) {
+	s.t.Helper()
+	value := make([]byte, 4000)
+	rand.Read(value)
+	_, err := pb.NewKVClient(at.Conn()).Put(s.within(30*time.Second), &pb.PutRequest{Key: []byte("k"), Value: value})
+	s.must(err)
+}
+
+// Promises: write-3.
+func TestLeadLeavesAPreferredZoneThatGetsNoLargePackets(t *testing.T) {
+	priorities := []int{10, 10, 1, 1, 1}
+	s := layOut(t, cluster.Options{Size: 5, NodeFlags: func(i int) []string { return []string{fmt.Sprint("--leader-priority=", priorities[i])} }})
+	s.must(s.StartAll())
+	s.whole(s.Nodes()...)
+	zone, others := s.Nodes()[:2], s.Nodes()[2:]
+	s.awaitLeaderAmong(zone...)
+	s.SetLinks(others, zone, cluster.Link{LargestPacket: 1200})
+	s.awaitLeaderAmong(others...)
+	time.Sleep(6 * time.Second) // in which a priority would bring it back
+	s.putFullPackets(others[0])
+}
+
+// Promises: write-3.
+func TestReadReplicaLeavesAnUpstreamThatGetsNoLargePackets(t *testing.T) {
+	s := start(t, 3)
+	replica := s.addReadReplicas(1)[0]
+	s.put(replica, "k", "small")
+	s.SetLinks([]*node{replica}, []*node{s.upstreamOf(replica)}, cluster.Link{LargestPacket: 1200})
+	for range 3 {
+		s.putFullPackets(replica)
+	}
+}

@@ -30,3 +30,5 @@
 | [slow-handshakes-never-end](slow-handshakes-never-end.md) | Peers on a starved machine dialled for ever | fixed |
 | [writes-return-late-after-two-faults](writes-return-late-after-two-faults.md) | Writes return late after two faults at once | open |
 | [blocked-voter-hides-the-next-priority](blocked-voter-hides-the-next-priority.md) | A blocked voter kept the lead from the next priority too | fixed |
+| [blocked-zone-keeps-the-lead](blocked-zone-keeps-the-lead.md) | Two blocked voters of the preferred zone passed the lead back and forth | fixed |
+| [read-replica-keeps-a-blocked-upstream](read-replica-keeps-a-blocked-upstream.md) | A read replica kept an upstream that its larger writes could not reach | fixed |
