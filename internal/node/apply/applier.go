@@ -179,7 +179,7 @@ func (a *Applier) Run(ctx context.Context, observer Observer) error {
 		case <-ctx.Done():
 			return nil
 		case s := <-a.swaps:
-			a.install(s, observer)
+			_ = a.install(s, observer) // its sender is told, and the old file goes on
 			if room != nil {
 				room = a.backend.Room() // the old file's flush is of no interest now
 			}
