@@ -187,6 +187,9 @@ func (n *Node) receive(m *raftpb.Message) {
 		n.step(m)
 		n.settle()
 		n.needlessAck = false
+	case m.GetType() == raftpb.MsgPreVote:
+		n.elections.peerStands(m.GetFrom(), m.GetTerm())
+		n.step(m)
 	case m.GetType() == raftpb.MsgVoteResp && m.GetReject():
 		n.step(m)
 		n.elections.voteRefused(m.GetTerm())

@@ -35,8 +35,18 @@ func (e *elections) start() {
 func (e *elections) peerHungUp(id uint64) {
 	n := e.node
 	n.Health.Forget(id)
-	if n.raft.BasicStatus().Lead == id {
+	switch status := n.raft.BasicStatus(); {
+	case status.Lead == id:
 		e.leaderGone(id)
+	case status.Lead == raft.None && status.GetTerm() > max(e.ledTerm, e.startTerm):
+		e.voteRefused(status.GetTerm()) // one may be lost with the link, and nobody sends it again
+	}
+}
+
+// peerStands gives up a leader that has stepped down. Raft would refuse that one's own pre-vote, for an election timeout.
+func (e *elections) peerStands(id, term uint64) {
+	if status := e.node.raft.BasicStatus(); status.Lead == id && term > status.GetTerm() {
+		_ = e.node.raft.ForgetLeader()
 	}
 }
 

@@ -136,3 +136,29 @@ func TestALinkFromTheLeadersNextRunSaysThatItLeadsNoMore(t *testing.T) {
 	defer r.link(2, greeting{CounterReport: witness.CounterReport{Boot: 2}})()
 	r.await(func() bool { return r.raft.BasicStatus().RaftState == raft.StatePreCandidate })
 }
+
+// The rig's election timeout is ten minutes.
+func TestAnElectionWhoseVotesAreLostWithALinkIsTriedAgainSoon(t *testing.T) {
+	r := newRig(t)
+	close(r.joined)
+	hangUp := r.link(2, greeting{})
+	r.stand()
+	r.sync()
+	hangUp()
+	r.await(func() bool {
+		status := r.raft.BasicStatus()
+		return status.GetTerm() == 2 && status.RaftState == raft.StatePreCandidate
+	})
+}
+
+func TestALeaderThatStandsAgainLeadsNoMore(t *testing.T) {
+	r := newRig(t)
+	leader := func() uint64 { way, _ := r.Routes.Get(); return way.Leader }
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	r.hear(raftpb.MsgPreVote, 3, 3, &raftpb.Message{})
+	storetest.Equal(t, "leader after another has stood", leader(), 2)
+	r.hear(raftpb.MsgPreVote, 2, 2, &raftpb.Message{})
+	storetest.Equal(t, "leader after a late request for its own term", leader(), 2)
+	r.hear(raftpb.MsgPreVote, 2, 3, &raftpb.Message{})
+	storetest.Equal(t, "leader after it has stood again", leader(), raft.None)
+}

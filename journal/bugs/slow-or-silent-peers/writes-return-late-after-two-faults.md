@@ -1,8 +1,8 @@
 # Writes return late after two faults at once
 
-**Status:** open. See the [known issue](../../../docs/known-issues.md#writes-return-late-after-two-faults-at-once).
+**Status:** open in part. See the [known issue](../../../docs/known-issues.md#writes-return-late-after-two-faults-at-once).
 
-**Found by** [the simulator's seed 65](../../decisions/development/steady-tests.md), and [a model-run test of identity](../../reviews/breaking-identity.md). Both miss the target of 1 s for a failover, and lose nothing. Both are now staged in the simulator. No fix was built.
+**Found by** [the simulator's seed 65](../../decisions/development/steady-tests.md), and [a model-run test of identity](../../reviews/breaking-identity.md). Both miss the target of 1 s for a failover, and lose nothing. Both are now staged in the simulator.
 
 **A second round.** Five voters are 15 ms apart, with syncs of 20 ms. Thirty pauses of the leader each cost under 1 s. When the survivors' links also broke for 100 ms during the election, ten runs of ten had a late failover, of 1.0 to 2.2 s.
 Voters stand in turns that each cover a request's way, and raft's own timer takes over after some rounds. Shorter turns would split more votes.
@@ -11,4 +11,16 @@ Voters stand in turns that each cover a request's way, and raft's own timer take
 In one run, the leader stepped down and found that voter emptied after 2.2 s, and the follower gave the leader up 1.2 s later.
 A leader that looked for emptied voters, and stepped down at once, could save most of that. It would be a second way into the waiver, which is the one rule that can give up writes, for a few seconds in a rare case.
 
-**Tests.** `TestWritesReturnInASecondThoughAnElectionTakesTwoRounds` and `TestWritesReturnInASecondAfterARebootBesideAnEmptiedVoter` are expected to fail.
+**Two causes are fixed.**
+
+| Cause | Fix | In the simulator |
+|---|---|---|
+| Only a refusal made voters stand again soon. If a vote was lost with its link, all waited for raft's own timer | A link that breaks during an election counts as a refusal | The slowest three of 200 staged failovers took 1.8 to 2.2 s. The slowest of 400 now took 1.6 s, and the next 1.4 |
+| A follower refused the pre-vote of its own leader, which had stepped down, for an election timeout | That pre-vote ends the follower's belief in it | The emptied voter costs 2.3 s, where it cost 2.9 to 3.7 |
+
+**Cost.** A link that breaks during a slow election can cause a second one.
+
+**What is left.** The median of those staged failovers is 1.0 s: 0.42 s to notice the silence, the break itself, new handshakes, and one round. The leader beside an emptied voter still takes up to two election timeouts to step down.
+
+**Tests.** `TestAnElectionWhoseVotesAreLostWithALinkIsTriedAgainSoon` and `TestALeaderThatStandsAgainLeadsNoMore` failed without the fixes.
+`TestWritesReturnInASecondThoughAnElectionTakesTwoRounds` and `TestWritesReturnInASecondAfterARebootBesideAnEmptiedVoter` are expected to fail.
