@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -81,6 +82,8 @@ type watchedConn struct {
 	// reassures is set if the peer expects to hear that it is being read.
 	reassures bool
 	reassured time.Time
+	// arrived, if set, counts the bytes.
+	arrived *atomic.Int64
 
 	waited   time.Duration
 	received int
@@ -101,7 +104,9 @@ func (w *watchedConn) Read(p []byte) (n int, err error) {
 		return 0, err
 	}
 	n, err = w.conn.Read(p)
-	w.waited += time.Since(began)
+	if w.waited += time.Since(began); w.arrived != nil {
+		w.arrived.Add(int64(n))
+	}
 	if w.received += n; w.received >= w.patience.windowBytes {
 		w.newWindow()
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,6 +64,7 @@ type Receiver struct {
 	precedence precedence
 	// silences counts the fetches that have met silence since one last succeeded.
 	silences int
+	arrived  atomic.Int64
 
 	mu       sync.Mutex
 	progress Progress
@@ -93,6 +95,9 @@ func (r *Receiver) Progress() Progress {
 	return r.progress
 }
 
+// Arrived counts the bytes that have come from donors. Unlike Progress, it moves within a piece.
+func (r *Receiver) Arrived() int64 { return r.arrived.Load() }
+
 func (r *Receiver) update(change func(*Progress)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -110,7 +115,7 @@ func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (F
 	defer r.update(func(p *Progress) { *p = Progress{} })
 
 	t := &transfer{
-		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience.on(conn, r.silences)},
+		Receiver: r, from: &watchedConn{conn: conn, patience: r.patience.on(conn, r.silences), arrived: &r.arrived},
 		basis: r.opts.Backend.Basis(), buffer: make([]byte, backend.MaxPiece), file: r.shelf.take(),
 	}
 	file, err := t.run(ctx, minIndex)

@@ -12,3 +12,4 @@
 | [read-replica-transfer-starts-over](read-replica-transfer-starts-over.md) | A read replica's transfer started again at each break | fixed |
 | [read-replica-waiting-for-a-file-serves-nothing](read-replica-waiting-for-a-file-serves-nothing.md) | A read replica that waited for its file served nothing | fixed |
 | [partial-replica-never-gets-its-file](partial-replica-never-gets-its-file.md) | A partial replica's transfer was abandoned, and retried from its dead view for ever | fixed |
+| [file-holds-up-its-feeds-beats](file-holds-up-its-feeds-beats.md) | A read replica left its upstream because the file held up the feed's beats | fixed |
