@@ -53,6 +53,7 @@ type tortureRun struct {
 	ReadReplicas    int           `help:"Read replicas in each cluster."`
 	PartialReplicas int           `help:"Further read replicas in each cluster, which hold only some prefixes."`
 	Secure          bool          `help:"Use TLS for clients and peers, and turn authentication on."`
+	Together        bool          `help:"Add quotas, holds, transactions of every shape, the operator's commands, backups, and an archive on the first read replica. Each replica gets settings of its own."`
 	Faults          []string      `help:"Kinds of fault to use. Default: all that this build has. An unknown name lists them."`
 	Rest            time.Duration `help:"Pause up to this much longer between faults, so that replicas also reach a steady state."`
 	Runs            int           `default:"1" help:"How many clusters to run, each with the next seed."`
@@ -65,7 +66,7 @@ type tortureRun struct {
 func (c *tortureRun) Run(ctx context.Context) error {
 	options := torture.Options{
 		Load: c.load(), Command: c.Server, Voters: c.Voters, ReadReplicas: c.ReadReplicas,
-		Secure: c.Secure, Faults: c.Faults, Duration: c.Duration, Rest: c.Rest,
+		Secure: c.Secure, Together: c.Together, Faults: c.Faults, Duration: c.Duration, Rest: c.Rest,
 	}
 	options.PartialReplicas = max(c.PartialReplicas, 0)
 	if len(c.Server) == 0 {

@@ -38,6 +38,8 @@ func Check(h *History) *Report {
 	c.checkWatches()
 	c.checkLeases()
 	c.checkQuotas()
+	c.checkUsage()
+	c.checkCopies()
 	c.checkAppliedIndex()
 	c.checkHashes()
 	c.checkRecovery()

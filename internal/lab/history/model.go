@@ -74,7 +74,11 @@ func (m *model) run(t *Txn, base int64) effect {
 		ops = t.Else
 	}
 	for _, op := range ops {
-		e.results = append(e.results, e.step(op))
+		result := e.step(op)
+		if op.Bare {
+			result.KVs = nil
+		}
+		e.results = append(e.results, result)
 	}
 	return e
 }

@@ -18,6 +18,12 @@ type Quota struct {
 	Bytes, Keys int64
 }
 
+// Usage is how many keys a list of the quotas gave for a prefix.
+type Usage struct {
+	Prefix string
+	Keys   int64
+}
+
 // overflows returns the prefixes that some changes to the state at base would grow past the quota.
 func (q *Quota) overflows(m *model, base int64, changes []KV) (prefixes []string) {
 	after := map[string]map[string]KV{} // by prefix and key
@@ -57,15 +63,13 @@ func (q *Quota) overflows(m *model, base int64, changes []KV) (prefixes []string
 // refused write would have, in some state between its call and its return.
 func (c *checker) checkQuotas() {
 	var quota *Quota
-	var refused, linearizable []*Record
+	var refused []*Record
 	for _, r := range c.Records {
 		switch {
 		case r.Quota != nil && r.Outcome == OK:
 			quota = r.Quota
 		case r.Txn != nil && strings.HasPrefix(r.Error, QuotaExceeded):
 			refused = append(refused, r)
-		case r.Txn != nil && r.Outcome == OK && !r.Txn.Serializable:
-			linearizable = append(linearizable, r)
 		}
 	}
 	if quota == nil {
@@ -82,17 +86,11 @@ func (c *checker) checkQuotas() {
 		log = log[n:]
 	}
 
-	// A refusal was decided at or below the revision of every request that was sent after it.
-	slices.SortFunc(linearizable, func(a, b *Record) int { return cmp.Compare(a.Call, b.Call) })
-	lowest := append(make([]int64, len(linearizable)), c.model.horizon)
-	for i, r := range slices.Backward(linearizable) {
-		lowest[i] = min(lowest[i+1], r.Revision)
-	}
+	window := c.windows()
 	for _, r := range refused {
 		c.Counts[QuotaRefusals]++
 		named := func(prefix string) bool { return strings.Contains(r.Error, fmt.Sprintf("%q", prefix)) }
-		first := c.seen.before(r.Call)
-		last := lowest[sort.Search(len(linearizable), func(i int) bool { return linearizable[i].Call > r.Return })]
+		first, last := window(r)
 		base := first
 		for base <= last && !slices.ContainsFunc(quota.overflows(c.model, base, c.model.run(r.Txn, base).changes), named) {
 			base++
@@ -100,5 +98,38 @@ func (c *checker) checkQuotas() {
 		if base > last && !c.beyondWitness(r, first) {
 			c.fail(ExactQuotas, r, "that prefix had room for it at every revision from %d to %d", first, last)
 		}
+	}
+}
+
+// checkUsage requires each list of the quotas to count one state between its call and its return.
+func (c *checker) checkUsage() {
+	window := c.windows()
+	for _, r := range c.Records {
+		if r.Usage == nil {
+			continue
+		}
+		c.Counts[QuotaLists]++
+		first, last := window(r)
+		revision := first
+		for revision <= last && slices.ContainsFunc(r.Usage, func(u Usage) bool { return int64(len(c.model.scan(Prefix(u.Prefix), revision))) != u.Keys }) {
+			revision++
+		}
+		if revision > last && !c.beyondWitness(r, first) {
+			c.fail(OneState, r, "no revision from %d to %d has those numbers of keys", first, last)
+		}
+	}
+}
+
+// windows returns a function that bounds the revision of a linearizable reply which names none.
+// That is at or below the revision of every such request that was sent after it.
+func (c *checker) windows() func(*Record) (first, last int64) {
+	linearizable := slices.DeleteFunc(slices.Clone(c.Records), func(r *Record) bool { return r.Txn == nil || r.Outcome != OK || r.Txn.Serializable })
+	slices.SortFunc(linearizable, func(a, b *Record) int { return cmp.Compare(a.Call, b.Call) })
+	lowest := append(make([]int64, len(linearizable)), c.model.horizon)
+	for i, r := range slices.Backward(linearizable) {
+		lowest[i] = min(lowest[i+1], r.Revision)
+	}
+	return func(r *Record) (first, last int64) {
+		return c.seen.before(r.Call), lowest[sort.Search(len(linearizable), func(i int) bool { return linearizable[i].Call > r.Return })]
 	}
 }

@@ -55,6 +55,8 @@ type Record struct {
 	Rights   *Rights  `json:",omitzero"`
 	Quota    *Quota   `json:",omitzero"`
 	Hold     *Hold    `json:",omitzero"`
+	Usage    []Usage  `json:",omitzero"` // a list of the quotas
+	Copy     *Copy    `json:",omitzero"`
 	Hash     *Hash    `json:",omitzero"`
 	Fault    *Fault   `json:",omitzero"`
 	Compact  int64    `json:",omitzero"` // the revision asked for
@@ -102,6 +104,7 @@ type Op struct {
 	Lease    int64  `json:",omitzero"`
 	Revision int64  `json:",omitzero"` // a read of the past
 	Limit    int64  `json:",omitzero"`
+	Bare     bool   `json:",omitzero"` // it asks for no pairs: a count, or a change without the previous values
 }
 
 // Span is one key, or the keys in [Key, End).

@@ -16,16 +16,17 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/archive"
 	"github.com/swapline/swapline/internal/node/backup"
-	"github.com/swapline/swapline/internal/node/datadir"
-	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// archiver returns the first whole read replica, which keeps an archive, or nil.
+// archiver returns the first whole read replica that no region has, which keeps an archive, or nil.
 func (w *world) archiver() *machine {
+	if w.Bystanders > 0 {
+		return w.bystanders()[0]
+	}
 	if w.ReadReplicas == w.PartialReplicas || w.Regions {
 		return nil
 	}
@@ -144,17 +145,8 @@ func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.Ra
 		if reached, err = archive.Restore(o.ctx, dir, p.dataDir, target, backup.Options{KeepRevision: true}, new(archive.Progress)); err != nil {
 			return err
 		}
-		path, err := backend.NewestFile(datadir.LiveIn(p.dataDir).State())
-		if err != nil {
-			return err
-		}
-		image, err := backend.OpenFile(path)
-		if err != nil {
-			return err
-		}
-		reply, err := state.Query(o.ctx, image, state.Server, everything(0))
-		keys, _ = reply.(*pb.RangeResponse)
-		return errors.Join(err, image.Close())
+		keys, err = torture.ReadRestored(o.ctx, p.dataDir, everything(0))
+		return err
 	})
 	return keys, reached, err
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -93,9 +94,14 @@ func (o operator) requireEnded(token, why string) {
 
 // outlastToken uses one token here and there, and leaves another idle, while machines restart.
 func (o operator) outlastToken() {
-	used, idle := o.logIn(pick(o.random, o.machines)), o.logIn(pick(o.random, o.machines))
+	issuers := slices.DeleteFunc(slices.Clone(o.machines), func(m *machine) bool { return m.tokenTTL != tokenTTL })
+	users := except(o.machines, issuers...) // whose own TTL is longer
+	if len(users) == 0 {
+		users = issuers
+	}
+	used, idle := o.logIn(pick(o.random, issuers)), o.logIn(pick(o.random, issuers))
 	for range 8 {
-		if !o.accepts(pick(o.random, o.machines), used) {
+		if !o.accepts(pick(o.random, users), used) {
 			o.must(errors.New("a token has ended while it was in use"))
 		}
 		time.Sleep(tokenTTL / 4)

@@ -43,13 +43,21 @@ type site struct {
 // twoRegions is the operator of a store with a standby.
 type twoRegions struct {
 	operator
+	// machines hides the world's, which has the bystanders too.
+	machines         []*machine
 	primary, standby site
 	told             map[string]int
 }
 
 // layOutRegions puts the voters in one region, and the other machines in a second. It starts nothing.
 func (o operator) layOutRegions() *twoRegions {
-	t := &twoRegions{o, site{"east", o.voters()}, site{"west", o.machines[o.Voters:]}, map[string]int{}}
+	both := o.machines[:len(o.machines)-o.Bystanders]
+	t := &twoRegions{o, both, site{"east", o.voters()}, site{"west", both[o.Voters:]}, map[string]int{}}
+	for _, m := range o.bystanders() {
+		for _, upstream := range both {
+			m.config.Follow = append(m.config.Follow, upstream.PeerURL())
+		}
+	}
 	t.equip(t.primary, t.standby)
 	t.equip(t.standby, t.primary)
 	for _, m := range t.primary.machines {
@@ -77,8 +85,11 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 		for range 2 {
 			pick(o.random, []func(){t.losePrimary, t.losePrimary, t.splitInSwitch})()
 		}
-		load.Ballast, load.HasPast, load.Sequel = 0, true, true
+		load.Ballast, load.HasPast, load.Sequel, load.Archive = 0, true, true, nil
 		report.Merge(t.underLoad(load, "aftermath-"+torture.HistoryFile, t.switchAmidTrouble))
+		if o.archiver() != nil {
+			o.checkArchive()
+		}
 	})
 	if err != nil {
 		report.Broken[history.Recovers] = &history.Breach{Count: 1, Examples: []string{err.Error()}}
@@ -116,7 +127,16 @@ func (t *twoRegions) bringInSmallJobs() {
 	t.awaitRest()
 }
 
-func (t *twoRegions) link(link cluster.Link) { t.connect(t.primary.machines, t.standby.machines, link) }
+func (w *world) bystanders() []*machine { return w.machines[len(w.machines)-w.Bystanders:] }
+
+// link sets the way between the regions. The bystanders are in the east.
+func (t *twoRegions) link(link cluster.Link) {
+	east, west := t.primary, t.standby
+	if west.name == "east" {
+		east, west = west, east
+	}
+	t.connect(slices.Concat(east.machines, t.bystanders()), west.machines, link)
+}
 
 func (t *twoRegions) tell(name string) {
 	t.logger.Info("SIMULATOR: "+name, "primary", t.primary.name)

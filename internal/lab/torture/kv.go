@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,6 +18,7 @@ type request struct {
 	history.Txn
 	values   map[string][]byte // by digest
 	streamed bool              // a read that goes through RangeStream
+	nesting  int               // if set, each so many operations go in a transaction of their own
 }
 
 // do sends a request by the simplest call that can carry it, and records it.
@@ -80,40 +82,56 @@ func (req *request) sendRange(ctx context.Context, kv pb.KVClient, read *pb.Rang
 }
 
 func (req *request) sendTxn(ctx context.Context, kv pb.KVClient) (*pb.ResponseHeader, error) {
-	txn := new(pb.TxnRequest)
+	txn := &pb.TxnRequest{Success: req.encodeBranch(req.Then), Failure: req.encodeBranch(req.Else)}
 	for _, c := range req.If {
 		txn.Compare = append(txn.Compare, &pb.Compare{
 			Key: []byte(c.Key), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: c.Mod},
 		})
 	}
-	for _, op := range req.Then {
-		txn.Success = append(txn.Success, req.encode(op))
-	}
-	for _, op := range req.Else {
-		txn.Failure = append(txn.Failure, req.encode(op))
-	}
 	reply, err := kv.Txn(ctx, txn)
 	if err != nil {
 		return nil, err
 	}
-	req.Failed = !reply.Succeeded
-	for _, op := range reply.Responses {
-		req.Results = append(req.Results, opResult(op))
-	}
+	req.Failed, req.Results = !reply.Succeeded, txnResults(reply)
 	return reply.Header, nil
+}
+
+func (req *request) encodeBranch(ops []history.Op) (branch []*pb.RequestOp) {
+	for _, op := range ops {
+		branch = append(branch, req.encode(op))
+	}
+	if req.nesting == 0 {
+		return branch
+	}
+	var nested []*pb.RequestOp
+	for some := range slices.Chunk(branch, req.nesting) {
+		nested = append(nested, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: some}}})
+	}
+	return nested
+}
+
+func txnResults(reply *pb.TxnResponse) (results []history.Result) {
+	for _, op := range reply.Responses {
+		if nested := op.GetResponseTxn(); nested != nil {
+			results = append(results, txnResults(nested)...)
+		} else {
+			results = append(results, opResult(op))
+		}
+	}
+	return results
 }
 
 func (req *request) encode(op history.Op) *pb.RequestOp {
 	key, end := []byte(op.Key), []byte(op.End)
 	switch op.Verb {
 	case history.Put:
-		put := &pb.PutRequest{Key: key, Value: req.values[op.Value], Lease: op.Lease, PrevKv: true}
+		put := &pb.PutRequest{Key: key, Value: req.values[op.Value], Lease: op.Lease, PrevKv: !op.Bare}
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}}
 	case history.Delete:
-		remove := &pb.DeleteRangeRequest{Key: key, RangeEnd: end, PrevKv: true}
+		remove := &pb.DeleteRangeRequest{Key: key, RangeEnd: end, PrevKv: !op.Bare}
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: remove}}
 	default:
-		read := &pb.RangeRequest{Key: key, RangeEnd: end, Revision: op.Revision, Limit: op.Limit, Serializable: req.Serializable}
+		read := &pb.RangeRequest{Key: key, RangeEnd: end, Revision: op.Revision, Limit: op.Limit, CountOnly: op.Bare, Serializable: req.Serializable}
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}}
 	}
 }

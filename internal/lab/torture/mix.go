@@ -97,7 +97,11 @@ func (m *mix) drawRead(req *request) {
 	}
 	req.Then = []history.Op{op}
 	req.Serializable = m.random.IntN(4) == 0
-	req.Anonymous = m.load.User != "" && !m.load.Certified && m.random.IntN(20) == 0
+	req.Anonymous = m.drawAnonymous(m.random)
+}
+
+func (w *Workload) drawAnonymous(random *rand.Rand) bool {
+	return w.load.User != "" && !w.load.Certified && random.IntN(20) == 0
 }
 
 // drawSwap is the compare-and-swap of a client that read the key a moment ago.

@@ -153,6 +153,9 @@ func (w *Workload) drawWatch(random *rand.Rand) history.Watched {
 	if random.IntN(2) == 0 {
 		spec.Start = w.nearbyRevision(random)
 	}
+	if w.load.TxnOps > 0 && random.IntN(5) == 0 {
+		spec.Span = history.Span{Key: w.shapeKey(random.IntN(shapeKeys)), End: w.shapeKey(shapeKeys)}
+	}
 	return spec
 }
 
