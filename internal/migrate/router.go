@@ -139,6 +139,17 @@ func (r *Router) Index(ctx context.Context) (uint64, error) {
 	return result.Index, err
 }
 
+// KeepsUp reports whether this voter soon has every write that etcd has acknowledged, or follows no etcd.
+func (r *Router) KeepsUp(ctx context.Context) bool {
+	if !r.Active() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, keepUpLimit)
+	defer cancel()
+	result, err := r.askIndex(ctx)
+	return err == nil && r.opts.Store.Applier.Await(ctx, result.Index) == nil
+}
+
 func (r *Router) askIndex(ctx context.Context) (state.Result, error) {
 	return route.Ask(ctx, r.opts.Leader.Forwarder, route.Query[state.Result]{
 		Here: func(ctx context.Context) (result state.Result, err error) {

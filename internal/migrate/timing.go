@@ -74,3 +74,9 @@ const (
 	stampSpacing    = 2 * time.Millisecond
 	firstStampLimit = 1500 * time.Millisecond
 )
+
+// For router.go.
+const (
+	// keepUpLimit is how far behind etcd a voter may be, and still note the time of its revision.
+	keepUpLimit = 500 * time.Millisecond
+)

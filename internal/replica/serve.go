@@ -96,7 +96,7 @@ func (r *Replica) wireWrites() (err error) {
 	if err != nil {
 		return err
 	}
-	r.indexes.Mirror = r.migration
+	r.indexes.Mirror, r.Times.KeepsUp = r.migration, r.migration.KeepsUp
 	r.requests = &write.Requests{Path: r.writes, Store: r.store, Divert: r.migration.Forward, MayEnableAuth: r.port.MayEnableAuth}
 	return nil
 }

@@ -12,6 +12,8 @@ type Timekeeper struct {
 	Store *store.Store
 	// InTouch reports whether this replica is a member that keeps up with a leader.
 	InTouch func() bool
+	// KeepsUp reports whether it also keeps up with any etcd that the cluster follows.
+	KeepsUp func(context.Context) bool
 	// AskOthers has each other member call Serve, and gives take each reply and when it came.
 	AskOthers func(ctx context.Context, take func(at time.Time, reply []byte))
 
@@ -22,7 +24,7 @@ type Timekeeper struct {
 
 // Tend notes the revision, unless this replica may be behind.
 func (k *Timekeeper) Tend(ctx context.Context) error {
-	if !k.InTouch() || k.Store.Receiver.Progress().Active {
+	if !k.InTouch() || k.Store.Receiver.Progress().Active || !k.KeepsUp(ctx) {
 		return nil
 	}
 	view := k.Store.Backend.Pin()

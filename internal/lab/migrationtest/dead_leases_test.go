@@ -3,10 +3,14 @@
 package migrationtest
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
 // Other clients' keep-alives share a batch with them, and would wait for those calls.
@@ -43,5 +47,32 @@ func TestManyKeepAlivesOfDeadLeasesTakeFewCallsToEtcd(t *testing.T) {
 	}
 	if count := replies.Load(); count > dead {
 		t.Errorf("%d keep-alives took %d replies of etcd's", len(want), count)
+	}
+}
+
+// etcd holds the keep-alive of an overdue lease until it has revoked the lease. That takes long after a mass expiry, and here an alarm puts it off.
+//
+// Promises: lease-8, move-2.
+func TestAKeepAliveOfAnOverdueLeaseHoldsUpNoOther(t *testing.T) {
+	const short, long = 5, 600
+	m := newMove(t, cluster.Options{Size: 1})
+	m.follow(1)
+	ours := m.client(m.ours)
+	live, err := ours.Grant(m.ctx, long)
+	m.check(err)
+	overdue, err := ours.Grant(m.ctx, short)
+	m.check(err)
+	m.ok(pb.NewMaintenanceClient(m.etcd.Node(0).Conn()).Alarm(m.ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT, MemberID: 1}))
+	time.Sleep((short + 1) * time.Second)
+	ctx, cancel := context.WithTimeout(m.ctx, 30*time.Second)
+	defer cancel()
+	stream, err := pb.NewLeaseClient(ours.ActiveConnection()).LeaseKeepAlive(ctx)
+	m.check(err)
+	m.ours.Node(0).Pause() // so that they arrive together
+	m.check(stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(overdue.ID)}))
+	m.check(stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(live.ID)}))
+	m.ours.Node(0).Resume()
+	if answer, err := stream.Recv(); err != nil || answer.TTL != long {
+		t.Errorf("the live lease got %v, %v", answer, err)
 	}
 }

@@ -63,26 +63,36 @@ type directory interface {
 	role(ctx context.Context, name string) (*authpb.Role, error)
 }
 
-// settle takes a listing whose roles were read before its users. It reads on until each user has been read between two equal readings of
-// each of its roles. Or else a user's former role could be joined to that role's later permissions, which grants or denies what etcd never did.
+// mostReadings bounds how often a listing reads a user again. Until it ends, the mirror has far older rights.
+const mostReadings = 4
+
+// settle takes a listing whose roles were read before its users. It reads on until each user has been read between two equal readings of each
+// of its roles, or its only role between two equal readings of the user. Or else a user's former role could be joined to that role's
+// later permissions, which grants or denies what etcd never did. A user who never settles keeps the roles that its last two readings share.
 func settle(ctx context.Context, d directory, a auth.Accounts) (auth.Accounts, error) {
 	users, roles := byName(a.Users), byName(a.Roles)
-	for unsure := a.Users; len(unsure) > 0; {
+	for unsure, readings := a.Users, 1; len(unsure) > 0 && readings <= mostReadings; readings++ {
 		changed, err := refreshRoles(ctx, d, roles, unsure)
 		if err != nil {
 			return a, err
 		}
-		var holders []string
-		for name, u := range users {
-			if slices.ContainsFunc(u.Roles, func(role string) bool { return changed[role] }) {
-				holders = append(holders, name)
-				delete(users, name)
-			}
-		}
-		if unsure, err = getEach(ctx, holders, d.user); err != nil {
+		holders := maps.Clone(users)
+		maps.DeleteFunc(holders, func(_ string, u *authpb.User) bool {
+			return !slices.ContainsFunc(u.Roles, func(role string) bool { return changed[role] })
+		})
+		maps.DeleteFunc(users, func(name string, _ *authpb.User) bool { return holders[name] != nil })
+		if unsure, err = getEach(ctx, slices.Collect(maps.Keys(holders)), d.user); err != nil {
 			return a, err
 		}
 		maps.Copy(users, byName(unsure))
+		unsure = slices.DeleteFunc(unsure, func(u *authpb.User) bool {
+			return len(u.Roles) == 1 && slices.Equal(u.Roles, holders[string(u.Name)].Roles)
+		})
+		if readings == mostReadings {
+			for _, u := range unsure {
+				u.Roles = slices.DeleteFunc(u.Roles, func(role string) bool { return !slices.Contains(holders[string(u.Name)].Roles, role) })
+			}
+		}
 	}
 	a.Users, a.Roles = slices.Collect(maps.Values(users)), slices.Collect(maps.Values(roles))
 	return a, nil

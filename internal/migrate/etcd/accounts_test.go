@@ -2,8 +2,11 @@ package etcd
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -82,6 +85,33 @@ func TestAListingGivesAUserTheRightsOfOneMoment(t *testing.T) {
 				t.Errorf("%s, in steps %b: listed %v", name, steps, listed)
 				break
 			}
+		}
+	}
+}
+
+// A restlessDirectory's roles have another permission at each reading.
+type restlessDirectory struct {
+	held               []string
+	changes, usersRead atomic.Int64
+}
+
+func (d *restlessDirectory) user(_ context.Context, name string) (*authpb.User, error) {
+	if d.usersRead.Add(1) > 100 {
+		return nil, errors.New("the listing does not end")
+	}
+	return &authpb.User{Name: []byte(name), Roles: d.held}, nil
+}
+
+func (d *restlessDirectory) role(_ context.Context, name string) (*authpb.Role, error) {
+	return &authpb.Role{Name: []byte(name), KeyPermission: []*authpb.Permission{{Key: fmt.Append(nil, d.changes.Add(1))}}}, nil
+}
+
+func TestAListingEndsThoughHeldRolesKeepChanging(t *testing.T) {
+	for most, held := range map[int64][]string{1: {"a"}, 4: {"a", "b"}} {
+		d := &restlessDirectory{held: held}
+		a, err := settle(t.Context(), d, auth.Accounts{Users: []*authpb.User{{Name: []byte("app"), Roles: held}}})
+		if err != nil || d.usersRead.Load() > most || !slices.Equal(a.Users[0].Roles, held) || len(a.Roles) != len(held) {
+			t.Errorf("the holder of %v was read %d times: %v, %v", held, d.usersRead.Load(), a, err)
 		}
 	}
 }

@@ -47,9 +47,22 @@ var methods = sync.OnceValue(func() map[protoreflect.FullName]method {
 
 // Call makes the unary call that takes this request, once.
 func Call[R Reply](ctx context.Context, c *Cluster, request proto.Message) (R, error) {
+	return CallFor[R](ctx, c, request, func() error { return nil })
+}
+
+// CallFor is Call for a client. A change of users that makes etcd deny the call may have
+// taken that client's permission, so mayRepeat says whether the request may be sent again.
+func CallFor[R Reply](ctx context.Context, c *Cluster, request proto.Message, mayRepeat func() error) (R, error) {
 	method := methods()[proto.MessageName(request)]
-	reply := method.reply.New().Interface().(R)
-	return reply, c.use(ctx, func(ctx context.Context, m *member) error {
+	reply, sent := method.reply.New().Interface().(R), false
+	var refusal error
+	err := c.use(ctx, func(ctx context.Context, m *member) error {
+		if sent {
+			if refusal = mayRepeat(); refusal != nil {
+				return nil
+			}
+		}
+		sent = true
 		if _, local := request.(*pb.LeaseLeasesRequest); local { // which a member answers from its memory
 			if _, err := c.revisionAt(ctx, m); err != nil {
 				return err
@@ -57,6 +70,7 @@ func Call[R Reply](ctx context.Context, c *Cluster, request proto.Message) (R, e
 		}
 		return m.Invoke(ctx, method.path, request, reply)
 	})
+	return reply, cmp.Or(refusal, err)
 }
 
 // Revision returns one that covers every write acknowledged before the call.

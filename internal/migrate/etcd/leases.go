@@ -2,20 +2,13 @@ package etcd
 
 import (
 	"context"
-	"errors"
-	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// callsAtOnce is how many leases, users or roles are asked about at a time.
-	callsAtOnce = 32
-	// etcd answers a stream's keep-alives one after another, and a follower asks its leader for each.
-	// So a batch gets a stream for every keepAlivesOnStream, up to callsAtOnce.
-	keepAlivesOnStream = 16
-)
+// callsAtOnce is how many leases, users or roles are asked about at a time.
+const callsAtOnce = 32
 
 // askEach calls ask with every number below count.
 func askEach(ctx context.Context, count int, ask func(context.Context, int) error) error {
@@ -94,42 +87,4 @@ func (c *Cluster) askLeader(ctx context.Context, ask func(context.Context, pb.Le
 		}
 	})
 	return last, err
-}
-
-// Renew sends keep-alives, and returns the TTL that answers each.
-func (c *Cluster) Renew(ctx context.Context, ids []int64) ([]int64, error) {
-	ttls, streams := make([]int64, len(ids)), min((len(ids)+keepAlivesOnStream-1)/keepAlivesOnStream, callsAtOnce)
-	return ttls, askEach(ctx, streams, func(ctx context.Context, i int) error {
-		from, to := i*len(ids)/streams, (i+1)*len(ids)/streams
-		return c.use(ctx, func(ctx context.Context, m *member) error {
-			return c.own.pass(ctx, func() error { return renewAt(ctx, m, ids[from:to], ttls[from:to]) })
-		})
-	})
-}
-
-func renewAt(ctx context.Context, m *member, ids, ttls []int64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := pb.NewLeaseClient(m).LeaseKeepAlive(ctx)
-	if err != nil {
-		return err
-	}
-	for _, id := range ids { // the answers fit in the window
-		if stream.Send(&pb.LeaseKeepAliveRequest{ID: id}) != nil {
-			break // Recv says why
-		}
-	}
-	_ = stream.CloseSend() // never fails
-	for i := 0; ; i++ {
-		reply, err := stream.Recv()
-		switch {
-		case i == len(ids) && errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		case i == len(ids) || reply.ID != ids[i]:
-			return errors.New("etcd answered keep-alives out of turn")
-		}
-		ttls[i] = max(reply.TTL, 0)
-	}
 }

@@ -40,3 +40,9 @@ const (
 	// processLimit is how long a member has to say when it started.
 	processLimit = 500 * time.Millisecond
 )
+
+// For renew.go.
+const (
+	// overduePause is how long a keep-alive goes unanswered before etcd is asked whether its lease is overdue.
+	overduePause = 100 * time.Millisecond
+)

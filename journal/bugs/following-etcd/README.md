@@ -42,3 +42,7 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [write-that-fills-etcd-is-called-refused](write-that-fills-etcd-is-called-refused.md) | A write that filled etcd was called refused, and applied | fixed |
 | [backup-of-half-a-revision](backup-of-half-a-revision.md) | A backup was saved that no restore would take | fixed |
 | [huge-value-stops-the-copy-without-a-reason](huge-value-stops-the-copy-without-a-reason.md) | A value of 70 MiB stopped the copy without a reason, and the status invited clients | fixed |
+| [revert-to-a-time-when-the-copy-was-behind](revert-to-a-time-when-the-copy-was-behind.md) | `revert --to TIME` deleted good keys if the copy had been behind then | fixed |
+| [overdue-keep-alive-costs-others-their-leases](overdue-keep-alive-costs-others-their-leases.md) | The keep-alive of an overdue lease cost other clients their leases | fixed |
+| [changing-role-stops-the-copy-of-rights](changing-role-stops-the-copy-of-rights.md) | A widely held role that kept changing stopped the copy of rights | fixed |
+| [write-on-its-way-passes-a-revocation](write-on-its-way-passes-a-revocation.md) | A write on its way to etcd passed a revocation made there | open in part |
