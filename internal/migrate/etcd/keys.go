@@ -59,7 +59,7 @@ func CallFor[R Reply](ctx context.Context, c *Cluster, request proto.Message, ma
 	err := c.use(ctx, func(ctx context.Context, m *member) error {
 		if sent {
 			if refusal = mayRepeat(); refusal != nil {
-				return nil
+				return ErrNotSent // and not the refusal, which could pass for one of etcd's
 			}
 		}
 		sent = true
