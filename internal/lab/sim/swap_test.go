@@ -124,3 +124,20 @@ func TestASwapEndsOnceItsLinkCarriesMoreThanTheWrites(t *testing.T) {
 		}
 	})
 }
+
+// The link queues 8 s of the file.
+//
+// Promises: swap-6.
+func TestAReadReplicaKeepsItsUpstreamThroughAVerySlowTransfer(t *testing.T) {
+	playStory(t, 1, func(o operator) {
+		leader, _ := o.installWithShortLogs()
+		behind := o.machines[o.Voters]
+		o.missFile(leader, behind)
+		before := o.installs(behind)
+		o.connect([]*machine{behind}, o.voters(), cluster.Link{BytesPerSecond: 32 << 10})
+		time.Sleep(80 * time.Second) // of which the file needs 64
+		if installs := o.installs(behind) - before; installs != 1 {
+			o.must(fmt.Errorf("it has taken %v files", installs))
+		}
+	})
+}

@@ -11,6 +11,8 @@ Real processes behind `tbf`, at 1 Mbit/s with a queue of 150 KB, left it twice a
 
 **Fix.** Bytes of the file keep a quiet feed open.
 
-**Cost.** If only the feed's connection dies, and silently, the replica notices once the file has arrived. An upstream that dies in a transfer can be left up to 200 ms later.
+**Failed try.** Looking for them only every 200 ms, and only once the feed was quiet. At 32 KiB/s, in bursts of 16 KiB, the replica then went from one upstream to the next, and a file of 64 s took 175.
 
-**Test.** `TestASwapEndsOnceItsLinkCarriesMoreThanTheWrites` failed without the fix.
+**Cost.** If only the feed's connection dies, and silently, the replica notices once the file has arrived. An upstream that dies in a transfer can be left up to 50 ms later.
+
+**Test.** `TestASwapEndsOnceItsLinkCarriesMoreThanTheWrites` failed without the fix. `TestAReadReplicaKeepsItsUpstreamThroughAVerySlowTransfer` has the slower link.
