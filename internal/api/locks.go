@@ -215,7 +215,7 @@ func (s lockService) contend(ctx context.Context, name []byte, rewrite *pb.PutRe
 		c.campaigns = true
 		defer s.withdrawals.failed.remember(own.Key)()
 	}
-	lasting, cancel := pastCaller(ctx)
+	lasting, cancel := s.pastCaller(ctx)
 	entered, err := s.kv.Txn(lasting, state.Contend(c.id, rewrite))
 	if cancel(); err != nil {
 		if c.id != 0 && (status.Code(err) == codes.Unavailable || status.Code(err) == codes.DataLoss || state.ReplyWasDropped(err)) {
@@ -360,9 +360,12 @@ func (s lockService) confirmCaller(ctx context.Context, key []byte) (int64, erro
 	return seen.GetHeader().GetRevision(), err
 }
 
-// pastCaller returns a context in which a write finishes even if the caller has left.
-func pastCaller(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), contenderWriteTimeout)
+// pastCaller returns a context in which a write finishes even if the caller has left. Its time counts anew after a job.
+func (s lockService) pastCaller(ctx context.Context) (_ context.Context, stop func()) {
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	grace, stop := s.replica.Writes().Grace(contenderWriteTimeout, time.Now().Add(contenderJobsLimit))
+	context.AfterFunc(grace, cancel)
+	return lasting, stop
 }
 
 // patiently repeats a read through an election or an overload, which must not cost a waiter its place. A dispute ends the wait.

@@ -57,6 +57,8 @@ const (
 const (
 	// contenderWriteTimeout bounds putting a contender's key, and taking it back.
 	contenderWriteTimeout = 5 * time.Second
+	// contenderJobsLimit is longer than any write waits for jobs.
+	contenderJobsLimit = time.Hour
 )
 
 // For withdraw.go.

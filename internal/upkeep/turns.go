@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -16,18 +17,21 @@ const lapsesAtOnce = 64
 type Turns struct {
 	Replica
 	since map[state.Turn]time.Time
+	// looked is when Tend last ran.
+	looked time.Time
 }
 
-// Tend has the leader delete each key whose turn has not been taken for turnLimit.
+// Tend has the leader delete each key whose turn has not been taken for turnLimit. Time in a job does not count, as none can be taken then.
 func (t *Turns) Tend(ctx context.Context) error {
-	known := t.since
-	if t.since = nil; !t.Leading() {
+	known, passed := t.since, time.Since(t.looked)
+	if t.since, t.looked = nil, time.Now(); !t.Leading() {
 		return nil
 	}
 	view := t.Store.Backend.Pin()
 	turns, err := state.UntakenTurns(ctx, view)
-	if view.Release(); len(turns) == 0 {
-		return err
+	job, jobErr := state.JobIn(view)
+	if view.Release(); len(turns) == 0 || jobErr != nil {
+		return cmp.Or(err, jobErr)
 	}
 	t.since = map[state.Turn]time.Time{}
 	var lapses errgroup.Group
@@ -36,8 +40,12 @@ func (t *Turns) Tend(ctx context.Context) error {
 		since, found := known[turn]
 		if !found {
 			since = time.Now()
+		} else if job != 0 {
+			since = since.Add(passed)
+		} else { // another chore may have waited out a whole job
+			since = since.Add(max(passed-2*choreInterval, 0))
 		}
-		if t.since[turn] = since; time.Since(since) >= turnLimit {
+		if t.since[turn] = since; job == 0 && time.Since(since) >= turnLimit {
 			lapses.Go(func() error { return t.Propose(ctx, turn.Lapse()) })
 		}
 	}

@@ -45,3 +45,4 @@
 | [cut-off-spare-took-calls](cut-off-spare-took-calls.md) | A spare that reached no peer after its restart took half of a client's calls | open for old clients |
 | [late-campaign-gives-go-election-two-leaders](late-campaign-gives-go-election-two-leaders.md) | Below version 5, a Campaign call that arrived late gave two leaders | fixed at this build |
 | [overtaken-retry-is-aborted](overtaken-retry-is-aborted.md) | A retry failed with Aborted if its first call arrived after it | fixed from version 5 |
+| [lock-calls-fail-beside-a-huge-deletion](lock-calls-fail-beside-a-huge-deletion.md) | Lock calls failed beside a huge deletion | fixed |
