@@ -47,7 +47,7 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if state.ReadOnly(request) {
 		if err := s.awaitToken(ctx, 0); err != nil {
-			return nil, err
+			return nil, repeatable(rpc.StreamOf(ctx), err)
 		}
 		if err := s.limits.Validate(request); err != nil {
 			return nil, err

@@ -23,6 +23,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
+	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
@@ -317,11 +318,53 @@ func (s lockService) awaitTurn(ctx context.Context, c contender, lost error) (*p
 			}
 			waits = true
 		}
-		watched := &pb.WatchCreateRequest{Key: ahead[0].Key, StartRevision: seen.Header.Revision + 1}
-		if err := s.follow(ctx, watched, func(event *mvccpb.Event) bool { return event.Type != mvccpb.Event_DELETE }); err != nil {
+		if err := s.awaitDeletion(ctx, ahead[0], seen.Header.Revision); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// awaitDeletion returns once a key that was there at a revision may have gone.
+// Events can be far behind at a replica that lags, and a turn would lapse meanwhile. So the key is also read there.
+func (s lockService) awaitDeletion(ctx context.Context, kv *mvccpb.KeyValue, revision int64) error {
+	for {
+		current, stop := s.whileCurrent(ctx)
+		watched := &pb.WatchCreateRequest{Key: kv.Key, StartRevision: revision + 1}
+		err := s.follow(current, watched, func(event *mvccpb.Event) bool { return event.Type != mvccpb.Event_DELETE })
+		lags := current.Err() != nil && ctx.Err() == nil
+		if stop(); err == nil || !lags {
+			return err
+		}
+		seen, err := patiently[*pb.RangeResponse](ctx, s.server, &pb.RangeRequest{Key: kv.Key, KeysOnly: true})
+		if err != nil || len(seen.Kvs) == 0 || seen.Kvs[0].CreateRevision != kv.CreateRevision {
+			return err
+		}
+		revision = seen.Header.Revision
+	}
+}
+
+// whileCurrent returns a context that ends once a read round finds this replica's file behind.
+func (s lockService) whileCurrent(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	var look func()
+	look = func() {
+		if ctx.Err() != nil {
+			return
+		}
+		if round := s.reads.AwaitRound(batch.Relaxed); round.Err == nil && !round.Here {
+			cancel()
+		} else {
+			time.AfterFunc(untilLagPoll(), look)
+		}
+	}
+	time.AfterFunc(untilLagPoll(), look)
+	return ctx, cancel
+}
+
+// untilLagPoll has all waiters look at once, so that they share a round.
+func untilLagPoll() time.Duration {
+	now := time.Now()
+	return lagPoll - now.Sub(now.Truncate(lagPoll))
 }
 
 // advance tells the state how far a call has got. Like patiently, it outlasts an election or an overload.

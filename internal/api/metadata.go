@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/swapline/swapline/internal/api/clients"
+	"github.com/swapline/swapline/internal/api/v3electionpb"
+	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/refusal"
@@ -65,6 +67,9 @@ func (s *server) check(call *rpc.Stream) error {
 		return cmp.Or(checkLeader(verdict, call), read.ErrBehind)
 	}
 	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) && !mayWriteKeys(call) {
+		if isSentOnce(call) {
+			return repeatable(call, read.ErrBehind)
+		}
 		return read.ErrBehind
 	}
 	return checkLeader(verdict, call)
@@ -79,6 +84,20 @@ func mayWriteKeys(call *rpc.Stream) bool {
 	return false
 }
 
+// isSentOnce picks the services with other such calls that programs make. A login has its own retries.
+func isSentOnce(call *rpc.Stream) bool {
+	switch serviceOf(call) {
+	case pb.Auth_ServiceDesc.ServiceName, v3lockpb.Lock_ServiceDesc.ServiceName, v3electionpb.Election_ServiceDesc.ServiceName:
+		return call.Method() != pb.Auth_Authenticate_FullMethodName
+	}
+	return false
+}
+
+func serviceOf(call *rpc.Stream) string {
+	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
+	return service
+}
+
 // awaitToken comes before the token is used, so that waiting revives none.
 func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
 	for began := time.Now(); s.tokens.Unsure(tokenOf(rpc.StreamOf(ctx))); {
@@ -91,8 +110,7 @@ func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
 
 // needsState leaves out the services with which an operator looks into a dispute, and settles it.
 func needsState(call *rpc.Stream) bool {
-	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
-	switch service {
+	switch serviceOf(call) {
 	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName, drainServiceName, migrationServiceName:
 		return false
 	}

@@ -57,6 +57,8 @@ const (
 const (
 	// contenderWriteTimeout bounds putting a contender's key, and taking it back.
 	contenderWriteTimeout = 5 * time.Second
+	// lagPoll is how often a waiter asks if its replica lags. Several fit into the time for which a turn is kept.
+	lagPoll = 2 * time.Second
 	// contenderJobsLimit is longer than any write waits for jobs.
 	contenderJobsLimit = time.Hour
 )

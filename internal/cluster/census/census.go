@@ -72,6 +72,7 @@ type Census struct {
 	taking   wait.Mutex
 	latest   atomic.Pointer[account]
 	seen     sightings
+	hearsay  sightings // what others have seen; it is not passed on, or it would go round for good
 	knocker  knocker
 	stopping atomic.Bool
 }
@@ -84,7 +85,7 @@ type account struct {
 
 // New returns a Census that has asked nobody yet.
 func New(o Options) *Census {
-	c := &Census{Options: o, seen: sightings{last: map[uint64]sighting{}}}
+	c := &Census{Options: o, seen: sightings{last: map[uint64]sighting{}}, hearsay: sightings{last: map[uint64]sighting{}}}
 	c.latest.Store(new(account))
 	return c
 }
@@ -136,6 +137,7 @@ func (c *Census) take(ctx context.Context) (account, error) {
 		all.cards, all.gone, err = append(all.cards, cards...), append(all.gone, gone...), errors.Join(err, malformed)
 	}
 	c.seen.note(all.cards)
+	c.hearsay.noteNews(all.gone)
 	return all, err
 }
 

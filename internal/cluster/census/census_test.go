@@ -153,3 +153,22 @@ func TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 		expect([]Card{own}, 2)
 	})
 }
+
+func TestAStoppedReadReplicaStaysASpareThoughItsUpstreamRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		own, stopped := readReplica(1, "a", true), readReplica(2, "a", true)
+		stopped.Stopping, stopped.ClientURLs = true, []string{"stopped"}
+		c := among(own)
+		expect := func(after time.Duration, spares int, gone ...Card) {
+			t.Helper()
+			time.Sleep(after)
+			c.Ask = func(context.Context) ([][]byte, error) { return [][]byte{encode([]Card{own}, gone)}, nil }
+			if endpointIDs(t, c, "host"); len(c.Spares([]Card{own})) != spares {
+				t.Errorf("the spares are %v, want %d", c.Spares([]Card{own}), spares)
+			}
+		}
+		expect(0, 1, stopped)
+		expect(time.Minute, 1)
+		expect(restartTime, 0)
+	})
+}

@@ -42,7 +42,9 @@ func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	}
 	present := slices.Concat(c.Branch(), c.latest.Load().cards)
 	own, taken := present[0], map[string]bool{}
-	gone := c.gone(present)
+	gone := slices.Concat(c.gone(present), c.hearsay.besides(present)) // an upstream forgets when it restarts
+	slices.SortStableFunc(gone, laterFirst)
+	gone = distinct(gone)
 	silent := slices.DeleteFunc(slices.Clone(gone), func(card Card) bool { return card.Stopping || !own.sharesClients(card) || card.isAmong(present) })
 	down := c.knocker.findDown(silent[:min(len(silent), mostEndpoints)])
 	for i, card := range distinct(slices.Concat(endpoints, present, gone)) {

@@ -46,6 +46,17 @@ func (s *sightings) note(cards []Card) (news bool) {
 	return news
 }
 
+// noteNews leaves the time of a sighting that is known already.
+func (s *sightings) noteNews(cards []Card) {
+	s.mu.Lock()
+	news := slices.DeleteFunc(slices.Clone(cards), func(card Card) bool {
+		last, known := s.last[card.ID]
+		return known && laterFirst(card, last.card) >= 0
+	})
+	s.mu.Unlock()
+	s.note(news)
+}
+
 func (s *sightings) forgetOld() {
 	maps.DeleteFunc(s.last, func(_ uint64, one sighting) bool { return time.Since(one.at) > restartTime })
 }

@@ -46,3 +46,6 @@
 | [late-campaign-gives-go-election-two-leaders](late-campaign-gives-go-election-two-leaders.md) | Below version 5, a Campaign call that arrived late gave two leaders | fixed at this build |
 | [overtaken-retry-is-aborted](overtaken-retry-is-aborted.md) | A retry failed with Aborted if its first call arrived after it | fixed from version 5 |
 | [lock-calls-fail-beside-a-huge-deletion](lock-calls-fail-beside-a-huge-deletion.md) | Lock calls failed beside a huge deletion | fixed |
+| [swap-costs-a-live-waiter-its-turn](swap-costs-a-live-waiter-its-turn.md) | A live waiter at a swapping replica lost its turn | fixed |
+| [upstreams-restart-forgets-a-spare](upstreams-restart-forgets-a-spare.md) | An upstream's restart made a stopped read replica no spare | fixed |
+| [rolling-restart-fails-stm-with-a-new-token](rolling-restart-fails-stm-with-a-new-token.md) | A rolling restart failed some calls of a Go client that had just logged in | fixed |
