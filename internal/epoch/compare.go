@@ -132,6 +132,18 @@ func Elder(a, b History) bool {
 	return ours.Opened != 0 && a.At(ours.First-1).Opened <= ours.Opened && ours.Opened < theirs.Opened
 }
 
+// LostIn takes two forked histories, of which the other is all committed. If that shows own to have lost entries, it returns
+// where the last epoch that they share began, which is the same whichever replica shows it. Otherwise it returns zero.
+func LostIn(own, other History) uint64 {
+	if shared := slices.IndexFunc(own.Epochs, other.Newest().Is); shared >= 0 && other.Newest().ID != 0 {
+		return own.Epochs[shared].First
+	}
+	if Elder(other, own) {
+		return own.At(ForkPoint(own, other) - 1).First
+	}
+	return 0
+}
+
 // Rank is [Compare]. Where the two histories are too far apart to show a fork, as those
 // from before the fourth version often are, it goes by raft's rule: no entry of an earlier term commits after a later one.
 func Rank(own, other History) Relation {

@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/cluster/sift"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/snapshot"
 	"github.com/swapline/swapline/internal/node/store"
 )
@@ -166,6 +167,9 @@ func (r *Replica) wireFeeds(position func() follow.Position) {
 		Store: r.store, Network: r.network, Routes: r.routes, Health: r.health, Donor: r.donor, Sifter: r.sifter,
 		Position: position, FanOut: r.config.FanOut, Metrics: r.config.Metrics,
 		Outdated: func(cards []census.Card) { r.census.Saw(cards) },
+		StopsOver: func(url string, theirs epoch.History) bool {
+			return r.node != nil && r.node.Forks().MeetReadReplica(url, theirs)
+		},
 	})
 }
 

@@ -137,7 +137,7 @@ func (r *Replica) close(cause error) error {
 // release unlocks the data directory, after setting the disk aside if cause casts doubt on it.
 func (r *Replica) release(dir *datadir.Dir, cause error) error {
 	defer dir.Close()
-	if errors.Is(cause, join.ErrContested) || errors.Is(cause, fork.ErrStandoff) || errors.Is(cause, join.ErrNewRole) {
+	if errors.Is(cause, join.ErrContested) || errors.Is(cause, fork.ErrStandoff) || errors.Is(cause, fork.ErrLostWrites) || errors.Is(cause, join.ErrNewRole) {
 		return fmt.Errorf("%w: %w", ErrRejoin, cause)
 	}
 	if !store.Doubted(cause) {

@@ -25,7 +25,7 @@ func (r request) history() epoch.History {
 }
 
 func (r *request) setHistory(own epoch.History) {
-	r.History, r.Applied = own.Recent(), epoch.TermBoundary{Index: own.Last, Term: own.Newest().Term}
+	r.whole, r.History, r.Applied = own, own.Recent(), epoch.TermBoundary{Index: own.Last, Term: own.Newest().Term}
 }
 
 // forksFrom compares a downstream's history with this replica's. A leader also knows where its own epoch ends,

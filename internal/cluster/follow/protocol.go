@@ -59,6 +59,9 @@ type request struct {
 	Before       Inlet  `json:",omitzero"`
 	// Part is set by a partial replica.
 	Part *part `json:",omitempty"`
+
+	// whole is History with all its epochs. It is sent only to show where a fork began.
+	whole epoch.History
 }
 
 // answer accepts a request, or says where else to ask.

@@ -217,6 +217,17 @@ func (s *search) report(ctx context.Context, url string, level int, to chan<- ou
 }
 
 func (s *search) ask(ctx context.Context, url string) (*feed, error) {
+	req := s.request
+	f, err := s.send(ctx, url, req)
+	if err != nil || !f.answer.Forked || len(req.whole.Epochs) <= len(req.History.Epochs) {
+		return f, err
+	}
+	_ = f.conn.Close()
+	req.History = req.whole
+	return s.send(ctx, url, req)
+}
+
+func (s *search) send(ctx context.Context, url string, req request) (*feed, error) {
 	began := time.Now()
 	to, dialling := peer.Address{URL: url}, ctx
 	if !s.unhurried {
@@ -231,7 +242,7 @@ func (s *search) ask(ctx context.Context, url string) (*feed, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	f := &feed{conn: conn, part: s.request.Part, address: peer.Address{URL: url, Member: conn.Remote.Member}}
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(handshakeTimeout, 2)))
-	if err = peer.WriteJSON(conn, s.request); err == nil {
+	if err = peer.WriteJSON(conn, req); err == nil {
 		f.answer, err = peer.ReadJSON[answer](conn)
 	}
 	if err != nil {

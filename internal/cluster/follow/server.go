@@ -35,6 +35,8 @@ type ServerOptions struct {
 	Sifter *sift.Sifter
 	// Outdated is given a downstream's cards when it leaves, or sends others. Optional.
 	Outdated func([]census.Card)
+	// StopsOver is given a forked history while this replica is current, and reports whether it stops serving over that. Optional.
+	StopsOver func(url string, theirs epoch.History) bool
 	// FanOut is the most downstreams to take. Zero goes by the cores.
 	FanOut  int
 	Metrics prometheus.Registerer
@@ -225,8 +227,12 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	}
 	theirs := req.history()
 	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
-	if reply.Forked = s.forksFrom(theirs) || s.lacksPart(req); reply.Forked {
+	forked := s.forksFrom(theirs)
+	if reply.Forked = forked || s.lacksPart(req); reply.Forked {
 		s.Store.ReportFork(req.URL)
+		if forked && reply.Beat.Current && s.StopsOver != nil && s.StopsOver(req.URL, theirs) {
+			reply.Beat.Current = false // so the replica keeps its history, which an operator may yet choose
+		}
 		return nil, reply
 	}
 	reply.Beat.Current = reply.Beat.Current && expected // or it neither feeds the replica nor passes on its requests

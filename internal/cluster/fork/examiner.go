@@ -69,7 +69,7 @@ func (e *Examiner) sideWith(search bool) (side, error) {
 	}
 	return side{
 		Name: e.Name, Member: id.Member, Since: id.Since, History: e.Store.History().Undigested(), Members: members, Former: former, Searched: search,
-		Working: len(id.Rivals) > 0 || e.Working(), Rivals: id.Rivals,
+		Working: len(id.Rivals) > 0 || e.Working(), Rivals: id.Rivals, Loss: id.Loss,
 	}, errors.Join(err, formerErr)
 }
 
@@ -152,6 +152,7 @@ func (e *Examiner) serve(_ context.Context, from peer.Identity, body []byte) ([]
 // weigh acts on a fork, and reports whether there is one.
 func (e *Examiner) weigh(own, other side) bool {
 	if !own.forksFrom(other) {
+		e.hearFellow(own, other)
 		return false
 	}
 	if e.sawFork.Store(true); !own.Searched || !other.Searched {
@@ -164,6 +165,7 @@ func (e *Examiner) weigh(own, other side) bool {
 		e.beginStandoff(other)
 	case stay:
 		e.Store.ReportFork(other.Name, "forkedAt", epoch.ForkPoint(own.History, other.History), "hasLeader", own.Working, "otherHasLeader", other.Working)
+		e.standOffOver(own.lostIn(other), other.ownURLs())
 	}
 	return true
 }
@@ -178,29 +180,49 @@ func givingWay(other side) *store.Doubt {
 // InStandoff reports whether this member waits for an operator to choose a side.
 func (e *Examiner) InStandoff() bool { return len(e.Store.Identity().Rivals) > 0 }
 
+// Standoff says why it waits, or returns nil.
+func (e *Examiner) Standoff() error {
+	switch id := e.Store.Identity(); {
+	case len(id.Rivals) == 0:
+		return nil
+	case id.Loss.Open():
+		return fmt.Errorf("%w (that replica is at %s)", ErrLostWrites, id.Rivals[0])
+	}
+	return ErrStandoff
+}
+
 func (e *Examiner) beginStandoff(other side) {
+	e.standOff(ErrStandoff, func(id *datadir.Identity) { id.Rivals = other.urls() })
+}
+
+func (e *Examiner) standOff(why error, note func(*datadir.Identity)) {
 	if e.InStandoff() {
 		return
 	}
-	if err := e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals = other.urls() }); err != nil {
-		e.Stop(fmt.Errorf("note that %q has another history: %w", other.Name, err))
+	if err := e.Store.UpdateIdentity(note); err != nil {
+		e.Stop(fmt.Errorf("note that a replica has another history: %w", err))
 	}
-	e.Stop(ErrStandoff)
+	e.Stop(why)
+}
+
+func (e *Examiner) endStandoff() error {
+	e.Logger.Warn("an operator has chosen this replica's history")
+	return e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals, id.Loss.Accepted = nil, id.Loss.Shown })
 }
 
 // AwaitChoice holds back a member that is in a standoff. The other side's silence does not end that: it may be only a partition.
 func (e *Examiner) AwaitChoice(ctx context.Context) error {
 	rivals := e.Store.Identity().Rivals
-	if len(rivals) == 0 {
-		return nil
-	}
 	reminders := rate.Sometimes{Interval: reminderInterval}
-	for chosen := e.Store.Dir.ResumeRequests(); !chosen(); {
-		reminders.Do(func() { e.Logger.Error("refusing clients", "reason", ErrStandoff, "otherSide", rivals) })
+	for chosen := e.Store.Dir.ResumeRequests(); len(rivals) > 0; rivals = e.Store.Identity().Rivals {
+		if chosen() {
+			return e.endStandoff()
+		}
+		e.Store.ReportFork(rivals[0])
+		reminders.Do(func() { e.Logger.Error("refusing clients", "reason", e.Standoff(), "otherSide", rivals) })
 		if !wait.Sleep(ctx, resumePoll) {
 			return context.Cause(ctx)
 		}
 	}
-	e.Logger.Warn("an operator has chosen this replica's history")
-	return e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals = nil })
+	return nil
 }

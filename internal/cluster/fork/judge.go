@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -29,6 +30,7 @@ type side struct {
 	Working bool
 	// Rivals are the peer URLs of the other side of its standoff, if it is in one.
 	Rivals []string
+	Loss   datadir.Loss
 }
 
 // An outcome is what a member does about a fork.
@@ -91,6 +93,11 @@ func (s side) urls() (all []string) {
 		all = append(all, m.PeerURLs...)
 	}
 	return all
+}
+
+func (s side) ownURLs() []string {
+	s.Members = slices.DeleteFunc(slices.Clone(s.Members), func(m state.Member) bool { return m.ID != s.Member })
+	return s.urls()
 }
 
 func (s side) voters() []state.Member {

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
 
 func TestASideArrivesWhole(t *testing.T) {
 	sent := side{
-		Name: "a", Member: 1, Since: 2, Searched: true, Working: true, Rivals: []string{"r"},
+		Name: "a", Member: 1, Since: 2, Searched: true, Working: true, Loss: datadir.Loss{Shown: 8, Accepted: 7}, Rivals: []string{"r"},
 		History: epoch.History{Committed: 8, Last: 9, Epochs: []epoch.Epoch{{First: 1, Term: 2, ID: 3, Opened: 4}}},
 		Members: []state.Member{{ID: 1, Name: "a", PeerURLs: []string{"p"}}, {ID: 5, Learner: true}},
 		Former:  state.Former{Since: 3, Through: 7, IDs: []uint64{6}},

@@ -38,8 +38,8 @@ func (w waiver) covers(lastTerm uint64) bool { return lastTerm < uint64(w) }
 
 // Standstill says why a majority that runs elects no leader, or returns nil.
 func (n *Node) Standstill() error {
-	if n.forks.InStandoff() {
-		return fork.ErrStandoff
+	if reason := n.forks.Standoff(); reason != nil {
+		return reason
 	}
 	way, _ := n.Routes.Get()
 	if reason := n.standstill.reason.Load(); reason != nil && way.Leader == raft.None {
@@ -47,6 +47,9 @@ func (n *Node) Standstill() error {
 	}
 	return nil
 }
+
+// Forks returns what judges other histories for this member.
+func (n *Node) Forks() *fork.Examiner { return n.forks }
 
 // Obstacle says what keeps this member out of a cluster, or returns nil.
 func (n *Node) Obstacle() error { return n.joiner.Obstacle() }

@@ -53,7 +53,9 @@ func (s *stage) watchThroughARollback(flags ...string) {
 	s.expect("saved", "after the rollback", neighbour)
 	s.SetLinks([]*node{reader, neighbour}, []*node{reader, neighbour}, cluster.Link{})
 	s.serveNothing(reader)
-	s.Heal()
+	if s.Heal(); len(flags) == 0 { // no epoch of the third version shows which history lost writes
+		s.acceptLoss(voter)
+	}
 
 	response := <-before
 	for response.IsProgressNotify() {
@@ -84,6 +86,7 @@ func TestVotersThatAreAllRevertedWithTheirCountersLoseNoWrite(t *testing.T) {
 	s.run(r.reader)
 	s.awaitMetric(r.voter, forkSeen, 1)
 	s.awaitLog(r.voter, "may lack acknowledged writes")
+	s.acceptLoss(r.voter)
 	s.kept(r.reader, "*")
 
 	left, err := pb.NewKVClient(r.voter.Conn()).Range(s.within(patience), &pb.RangeRequest{Key: []byte("lost/"), RangeEnd: []byte("lost0"), CountOnly: true})

@@ -53,6 +53,7 @@ func TestReadReplicaThatIsStillApplyingALostWriteDoesNotAnswerFromIt(t *testing.
 	reader.Resume()
 	time.Sleep(longEnough) // if it has not met the voter again by then, the test only shows less
 	release()
+	s.acceptLoss(voter)
 
 	s.awaitMetric(reader, currentRevision, float64(last))
 	s.expect("lost", "", reader)

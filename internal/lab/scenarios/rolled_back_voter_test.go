@@ -43,11 +43,23 @@ func (s *stage) rollBackUnder(reader *node, restartsBefore, restartsAfter int) r
 
 func (r rolledBackVoter) overtake() { r.fill(r.voter, "new/", 2*lostWrites, 1) }
 
-// firstAnswer reads at the reader until it answers, or has logged the excuse if there is one.
+const lossShown = "committed writes that this cluster has lost"
+
+// acceptLoss waits until a voter refuses clients over lost writes, and has its cluster go on without them.
+func (s *stage) acceptLoss(voter *node) {
+	s.t.Helper()
+	s.awaitPage(voter, "/readyz", lossShown)
+	s.resume(voter)
+}
+
+// firstAnswer reads at the reader until it answers, or has logged the excuse if there is one. It accepts the loss once the voter asks.
 func (r rolledBackVoter) firstAnswer(excuse string) (fault error) {
 	r.t.Helper()
 	r.eventually("an answer", func() error {
 		got, err := r.tryGet(r.reader, "saved", false)
+		if page, _ := r.voter.Get(r.t.Context(), "/readyz"); strings.Contains(string(page), lossShown) {
+			r.resume(r.voter)
+		}
 		switch {
 		case err == nil && got != "after the rollback":
 			fault = fmt.Errorf("a read gave %q after a later write was acknowledged", got)

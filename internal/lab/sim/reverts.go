@@ -13,7 +13,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // revert puts a picture back under a machine, which stops and may reboot.
@@ -261,12 +263,18 @@ func (o operator) revertAllVoters() {
 		o.restart(ahead)
 	}
 	o.start(o.voters()...)
+	if len(readers) > 1 {
+		o.acceptLoss()
+	}
 	saved := o.writeSome(o.machines[0])
 	o.lengthenLog(o.machines[0], pick(o.random, []int{0, 60, 60}))
 	o.start(fresh)
 	o.read(saved, fresh)
 	o.watchFor(between(o.random, 0, 5*time.Second), saved, readers...)
 	o.connect([]*machine{ahead}, o.voters(), cluster.Link{})
+	if len(readers) == 1 {
+		o.acceptLoss()
+	}
 	o.read(saved, readers...)
 	for _, m := range readers {
 		o.requireAbsent(lost, m)
@@ -280,6 +288,20 @@ func (o operator) revertAllVoters() {
 	for _, m := range o.machines {
 		o.requireFloor(m, lost.revision+2)
 	}
+}
+
+// acceptLoss waits until every voter refuses clients over lost writes, and runs `swapline resume` at one.
+func (o operator) acceptLoss() {
+	for _, m := range o.voters() {
+		o.await(m, "refuse clients over lost writes", func(context.Context) error {
+			if r := m.process.Load().replica.Load(); r == nil || !errors.Is(r.Self().Standstill(), fork.ErrLostWrites) {
+				return errors.New("it does not")
+			}
+			return nil
+		})
+	}
+	m := pick(o.random, o.voters())
+	o.await(m, "take a resume", func(ctx context.Context) error { return datadir.Resume(ctx, m.DataDir()) })
 }
 
 func (o operator) compactPast(revision int64) {

@@ -63,6 +63,8 @@ type Identity struct {
 	Victor epoch.History `json:",omitzero"`
 	// Rivals are the peer URLs of the other side of a fork. A live disk has them until an operator has chosen between the two.
 	Rivals []string `json:",omitempty"`
+	// Loss is what a member knows of writes that its cluster has lost.
+	Loss Loss `json:",omitzero"`
 	// Received is set from a swap until an audit has confirmed the file.
 	Received Received `json:",omitzero"`
 	// Dispute is set from an audit that found a difference and no verdict, until that is settled.
@@ -107,6 +109,12 @@ type Meeting struct {
 	At    time.Time
 	Token string `json:",omitempty"`
 }
+
+// Loss has the last loss that a replica has Shown, and the last that an operator has Accepted, as [epoch.LostIn] names them.
+type Loss struct{ Shown, Accepted uint64 }
+
+// Open reports whether an operator has yet to choose.
+func (l Loss) Open() bool { return l.Shown > l.Accepted }
 
 // Received says that the file at Index was a copy of what the member Origin had applied.
 type Received struct{ Origin, Index uint64 }

@@ -37,6 +37,8 @@ type Side struct {
 	Searched      bool               `protobuf:"varint,7,opt,name=searched,proto3" json:"searched,omitempty"`
 	Working       bool               `protobuf:"varint,8,opt,name=working,proto3" json:"working,omitempty"`
 	Rivals        []string           `protobuf:"bytes,9,rep,name=rivals,proto3" json:"rivals,omitempty"`
+	LossShown     uint64             `protobuf:"varint,10,opt,name=loss_shown,json=lossShown,proto3" json:"loss_shown,omitempty"`
+	LossAccepted  uint64             `protobuf:"varint,11,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,20 @@ func (x *Side) GetRivals() []string {
 	return nil
 }
 
+func (x *Side) GetLossShown() uint64 {
+	if x != nil {
+		return x.LossShown
+	}
+	return 0
+}
+
+func (x *Side) GetLossAccepted() uint64 {
+	if x != nil {
+		return x.LossAccepted
+	}
+	return 0
+}
+
 type Former struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -198,7 +214,7 @@ var File_internal_cluster_fork_forkpb_fork_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_fork_forkpb_fork_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/fork/forkpb/fork.proto\x12\rswapline.fork\x1a&internal/cluster/memberpb/member.proto\"\x92\x02\n" +
+	"'internal/cluster/fork/forkpb/fork.proto\x12\rswapline.fork\x1a&internal/cluster/memberpb/member.proto\"\xd6\x02\n" +
 	"\x04Side\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x14\n" +
@@ -208,7 +224,11 @@ const file_internal_cluster_fork_forkpb_fork_proto_rawDesc = "" +
 	"\x06former\x18\x06 \x01(\v2\x15.swapline.fork.FormerR\x06former\x12\x1a\n" +
 	"\bsearched\x18\a \x01(\bR\bsearched\x12\x18\n" +
 	"\aworking\x18\b \x01(\bR\aworking\x12\x16\n" +
-	"\x06rivals\x18\t \x03(\tR\x06rivals\"J\n" +
+	"\x06rivals\x18\t \x03(\tR\x06rivals\x12\x1d\n" +
+	"\n" +
+	"loss_shown\x18\n" +
+	" \x01(\x04R\tlossShown\x12#\n" +
+	"\rloss_accepted\x18\v \x01(\x04R\flossAccepted\"J\n" +
 	"\x06Former\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x10\n" +

@@ -1,0 +1,52 @@
+package fork
+
+// A replica with no majority behind it can still show that this side has lost writes. To serve on would be to
+// answer without them, and this side may have writes of its own by now. So its members stand off until an operator
+// has chosen. They pass on both the loss and the choice, as the replica that showed it may reach only one of them.
+
+import (
+	"errors"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
+)
+
+// ErrLostWrites ends a replica's life, as ErrStandoff does.
+var ErrLostWrites = errors.New("another replica has committed writes that this cluster has lost, so its voters were rolled back. " +
+	"Restore the cluster from that replica's disk or, to go on without those writes, run `swapline resume --data-dir DIR` on one voter")
+
+// MeetReadReplica takes the forked history of a read replica that has called this member while it had a
+// majority. It reports whether the member stops over that, in which case the read replica is to keep to its own.
+func (e *Examiner) MeetReadReplica(url string, theirs epoch.History) bool {
+	return url != "" && e.standOffOver(epoch.LostIn(e.Store.History(), theirs), []string{url}) // an inquiry has no URL
+}
+
+// lostIn is [epoch.LostIn], for a side with a majority and a member that has none.
+func (s side) lostIn(other side) uint64 {
+	committed := other.History.Through(other.History.Committed)
+	if !s.Working || other.Working || epoch.Compare(s.History, committed) != epoch.Forked {
+		return 0
+	}
+	return epoch.LostIn(s.History, committed)
+}
+
+// standOffOver begins a standoff, unless there is no loss or an operator has put up with it.
+func (e *Examiner) standOffOver(lost uint64, holders []string) bool {
+	if lost <= e.Store.Identity().Loss.Accepted || len(holders) == 0 {
+		return false
+	}
+	e.standOff(ErrLostWrites, func(id *datadir.Identity) { id.Rivals, id.Loss.Shown = holders, lost })
+	return true
+}
+
+// hearFellow takes over what a member of the same history knows of a loss.
+func (e *Examiner) hearFellow(own, fellow side) {
+	switch {
+	case own.Loss.Open() && fellow.Loss.Accepted >= own.Loss.Shown:
+		if err := e.endStandoff(); err != nil {
+			e.Stop(err)
+		}
+	case fellow.Loss.Open() && own.History.At(fellow.Loss.Shown).ID != 0:
+		e.standOffOver(fellow.Loss.Shown, fellow.Rivals)
+	}
+}
