@@ -24,6 +24,7 @@ const (
 	CallInvite        Method = 30 // a member of my cluster is missing at your address
 	CallContest       Method = 33 // you were founded empty, and I have the data
 	CallSides         Method = 95 // my side of a fork, for yours
+	CallRuns          Method = 96 // the members' runs that I know of, for yours; the fourth release lacks it
 	CallKeepAlives    Method = 40
 	CallLiftBarrier   Method = 50  // I am about to publish this long command
 	CallMarkBarrier   Method = 51  // I have finished this long command; from cluster version 3

@@ -1,6 +1,9 @@
 package proof
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // A Key names one member's log. A log that starts afresh, after a wipe, a
 // restore or a forced recovery, has a new cluster ID or a new member ID.
@@ -14,6 +17,8 @@ type Counter interface {
 	Read(Key) Reading
 	// Write sets the copy, or says why none is kept.
 	Write(key Key, value uint64) error
+	// SetNote keeps a note with the copy, and with any later one. A copy that cannot take it is given up.
+	SetNote(note []byte)
 	// Erase removes the copy.
 	Erase(Key)
 	// Guard says whether a release that keeps no copy could open the disk. It comes before each Write.
@@ -29,6 +34,8 @@ type Reading struct {
 	Value uint64
 	// Exact is false if the copy may have lost writes. Its Value was still reached once.
 	Exact bool
+	// Note is the last that was set.
+	Note string
 }
 
 // Exposes reports whether a log with this sync counter has gone back in time.
@@ -44,12 +51,16 @@ func (r Reading) Proves(log uint64) bool {
 }
 
 // Memory is a Counter for replicas that share a process. Its zero value is empty.
-type Memory struct{ values sync.Map }
+type Memory struct {
+	values sync.Map
+	note   atomic.Value
+}
 
 // Read implements Counter.
 func (m *Memory) Read(key Key) Reading {
 	if value, ok := m.values.Load(key); ok {
-		return Reading{Value: value.(uint64), Exact: true}
+		note, _ := m.note.Load().(string)
+		return Reading{Value: value.(uint64), Exact: true, Note: note}
 	}
 	return Reading{}
 }
@@ -59,6 +70,9 @@ func (m *Memory) Write(key Key, value uint64) error {
 	m.values.Store(key, value)
 	return nil
 }
+
+// SetNote implements Counter.
+func (m *Memory) SetNote(note []byte) { m.note.Store(string(note)) }
 
 // Erase implements Counter.
 func (m *Memory) Erase(key Key) { m.values.Delete(key) }

@@ -63,12 +63,12 @@ func TestWhatACounterSaysOfALog(t *testing.T) {
 		exposes, proves bool
 	}{
 		"no counter, new log":        {Reading{}, 0, false, false},
-		"level":                      {Reading{7, true}, 7, false, true},
-		"crash before the copy":      {Reading{7, true}, 8, false, true},
-		"the log ran without it":     {Reading{7, true}, 9, false, false},
-		"reverted":                   {Reading{7, true}, 6, true, false},
-		"level, may have lost some":  {Reading{7, false}, 7, false, false},
-		"behind, may have lost some": {Reading{7, false}, 6, true, false},
+		"level":                      {Reading{Value: 7, Exact: true}, 7, false, true},
+		"crash before the copy":      {Reading{Value: 7, Exact: true}, 8, false, true},
+		"the log ran without it":     {Reading{Value: 7, Exact: true}, 9, false, false},
+		"reverted":                   {Reading{Value: 7, Exact: true}, 6, true, false},
+		"level, may have lost some":  {Reading{Value: 7, Exact: false}, 7, false, false},
+		"behind, may have lost some": {Reading{Value: 7, Exact: false}, 6, true, false},
 	} {
 		if exposes, proves := c.reading.Exposes(c.log), c.reading.Proves(c.log); exposes != c.exposes || proves != c.proves {
 			t.Errorf("%s: exposes is %v, and proves is %v", name, exposes, proves)

@@ -3,6 +3,7 @@ package raftnode
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -165,6 +166,12 @@ func (ls *links) close() {
 	ls.closed = true
 }
 
+func (ls *links) ids() []uint64 {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	return slices.Sorted(maps.Keys(ls.byID))
+}
+
 func (ls *links) get(id uint64) *link {
 	ls.mu.RLock()
 	defer ls.mu.RUnlock()
@@ -263,9 +270,13 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	outbox := peer.NewOutbox(conn, outboxBytes)
 	defer outbox.Close()
-	l.outbox.Store(outbox)
 	defer l.outbox.Store(nil)
-	n.drive(func() { n.welcome(l) })
+	if !n.drive(func() { // so no message goes ahead of the first report
+		l.outbox.Store(outbox)
+		n.welcome(l)
+	}) {
+		l.outbox.Store(outbox)
+	}
 	oneWay := time.AfterFunc(conn.Stretch(2*silenceLimit, 8), func() {
 		if n.inlet(l.id) == nil {
 			n.Logger.Warn("a peer takes this member's connections, but opens none to it: check that it can dial this member's listed peer URLs",

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/proof"
 )
 
 // inlet is the listening end of a link.
@@ -21,6 +22,8 @@ type inlet struct {
 	restarted bool
 	// advanced is set once the peer has reported a higher counter than its run began with.
 	advanced atomic.Bool
+	// traced is set once that counter is too high for any copy from before the run.
+	traced atomic.Bool
 	// handling is set from the reading of a frame until it has been dealt with.
 	handling atomic.Bool
 	pulse    pulse
@@ -160,6 +163,11 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 		n.witness.Record(from, in.hello.Boot, r.Counter)
 		if r.Counter > in.hello.Counter && !in.advanced.Swap(true) {
 			n.drive(n.greeter.saveEvidence) // the first word of a run does not wait for a tick
+		}
+		if r.Counter >= in.hello.Counter+proof.Unmatched && !in.traced.Swap(true) {
+			if n.runs.Save(); in.hello.Counter == 0 { // a new member has no run to make known, and so asks for no others
+				n.drive(func() { n.tasks.Go(func() { n.runs.Tell(n.ctx, from, nil) }) })
+			}
 		}
 		n.reporter.hear(from, r)
 		if n.greeter.listed(from, in.hello) != replyWelcome {

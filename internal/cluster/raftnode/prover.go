@@ -33,8 +33,9 @@ type prover struct {
 	confirmed bool
 	// askedTerm is the last term whose leader was asked for its voters.
 	askedTerm uint64
-	// trace is the counter that leaveTrace has asked for.
-	trace uint64
+	trace     trace
+	// untraced is set while only the trace keeps a leader from being confirmed.
+	untraced bool
 
 	mu       sync.Mutex
 	recovery proof.Recovery
@@ -65,7 +66,10 @@ func (p *prover) voidSpentOrder() error {
 func (p *prover) start(newMember bool) error {
 	n := p.node
 	p.key = proof.Key{Cluster: n.Store.Identity().Cluster, Member: n.id}
-	switch copied, logged := n.Counter.Read(p.key), n.Store.Log.Counter(); {
+	copied, logged := n.Counter.Read(p.key), n.Store.Log.Counter()
+	n.runs.Recall([]byte(copied.Note))
+	n.runs.Save()
+	switch {
 	case copied.Exposes(logged):
 		return &store.Doubt{Reason: fmt.Sprintf("the log has been synced %d times, but the counter off its volume says %d: the disk was rolled back", logged, copied.Value)}
 	case newMember || copied.Proves(logged) && (n.Store.Version() >= compat.Fourth || n.Counter.Guarded(p.key)):
@@ -124,6 +128,12 @@ func (p *prover) review() {
 		return
 	}
 	n, status := p.node, p.node.raft.BasicStatus()
+	if status.Lead != raft.None || n.writer.voted { // a candidate's peers hear of it ahead of the request for their votes
+		p.trace.leave()
+	}
+	if p.untraced = false; !p.confirmed {
+		p.trace.spread()
+	}
 	if status.RaftState == raft.StateLeader || status.Lead != raft.None && p.follow(status.Lead, status.GetTerm()) {
 		p.confirmed = true
 		p.proven.Store(true)
@@ -144,8 +154,9 @@ func (p *prover) follow(leader, term uint64) bool {
 				voters = n.voters
 			}
 		}
-		if p.confirmed = p.recovery.Confirms(n.id, leader, term, voters); p.confirmed {
-			p.leaveTrace()
+		if p.recovery.Confirms(n.id, leader, term, voters) {
+			p.confirmed = p.trace.known(voters)
+			p.untraced = !p.confirmed
 		}
 	}
 	if !p.confirmed && p.askedTerm != term {
@@ -154,14 +165,6 @@ func (p *prover) follow(leader, term uint64) bool {
 	}
 	last := n.reporter.positionOf(n.Store.LastIndex())
 	return p.confirmed && p.recovery.CaughtUp(leader, term, last.Index, last.Term)
-}
-
-// leaveTrace gives the peers that have confirmed this run something to remember it by, even if nothing is written while they are there.
-// Another machine may have a counter that is level with the disk as it was, and would prove it after a revert.
-func (p *prover) leaveTrace() {
-	p.trace = p.node.Store.Log.Counter() + proof.Unmatched
-	p.node.Store.Log.Advance(p.trace)
-	p.node.writer.syncSoon()
 }
 
 // withholds reports whether a message would help a leader that this node may have helped to replace.

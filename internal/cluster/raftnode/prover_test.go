@@ -134,6 +134,11 @@ func TestAnUnprovenVoterHelpsOnlyAConfirmedLeaderAndIsProvenByAllOfItsLog(t *tes
 	}
 
 	r.prover.hear(3, report{Term: 2})
+	r.drive(func() { r.prover.trace.told[2] = true })
+	if polledTerm() != math.MaxUint64 {
+		t.Error("it would confirm a read before the third voter knows of this run")
+	}
+	r.drive(func() { r.prover.trace.told[3] = true })
 	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(2, 2, 2, 1, 3))
 	r.sync()
 	if r.expectSent(2, raftpb.MsgAppResp, "term 2, index 3"); polledTerm() != 2 || r.prover.proven.Load() {
@@ -144,16 +149,16 @@ func TestAnUnprovenVoterHelpsOnlyAConfirmedLeaderAndIsProvenByAllOfItsLog(t *tes
 	if !r.prover.proven.Load() || r.counter().Exact {
 		t.Error("with the leader's last entry it must be proven, and have no counter before the sync")
 	}
-	if r.sync(); r.counter() != (proof.Reading{Value: r.Store.Log.Counter(), Exact: true}) {
+	if r.sync(); r.counter().Value != r.Store.Log.Counter() || !r.counter().Exact {
 		t.Errorf("the counter is %+v", r.counter())
 	}
 }
 
 func TestAnIdleRunLeavesTheCounterOfAnotherMachineBehind(t *testing.T) {
 	r := startRig(t, false)
+	home := proof.Reading{Value: r.Store.Log.Counter(), Exact: true}
 	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
 	r.sync()
-	home := proof.Reading{Value: r.Store.Log.Counter(), Exact: true}
 	r.prover.hear(2, report{Term: 1})
 	if r.sync(); home.Proves(r.Store.Log.Counter()) {
 		t.Error("a counter from before this run still proves the disk")

@@ -96,12 +96,12 @@ func (rp *reporter) unheard() (set health.VoterSet) {
 	return set
 }
 
-// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new hash, or the trace of an unproven run.
+// announce sends a report if one is due. A new need for the log cannot wait, and nor can a new hash, a waiver, or the trace of an unproven run.
 func (rp *reporter) announce() {
 	n := rp.node
 	age := time.Since(rp.sentAt)
 	urgent := rp.sent.NeedsLogAfter == 0 && n.transfer.needsLogAfter() != 0 || rp.sent.Ballot != *n.peers.ownHash.Load() ||
-		rp.sent.Counter < n.prover.trace && n.Store.Log.Counter() >= n.prover.trace
+		rp.sent.Counter < n.prover.trace.counter && n.Store.Log.Counter() >= n.prover.trace.counter || rp.sent.Waiver < n.standstill.waiver
 	if age < reportAtMostEvery && !urgent {
 		return
 	}
@@ -126,6 +126,7 @@ func (rp *reporter) hear(from uint64, r report) {
 	n.prover.hear(from, r)
 	rp.learnCommit(from, r)
 	n.drive(func() {
+		n.prover.trace.waived = n.prover.trace.waived || r.Waiver != 0
 		n.deafness.hear(from, r)
 		n.blockage.hear(r)
 	})
@@ -140,6 +141,7 @@ func (rp *reporter) reviewHealth(status raft.BasicStatus) {
 	}
 	// A member in dispute serves no better than one that is cut off: nobody asks it for help, and under its lead no lease ages.
 	inTouch = inTouch && !n.Store.Disputed()
+	inTouch = inTouch && !n.prover.untraced // or a rolling reboot could take away a peer that it has yet to tell
 	n.Health.Review(health.Situation{
 		InTouch: inTouch, Fetching: n.transfer.needsLogAfter() != 0, Self: n.id, Voters: n.voters,
 		LeaderHeard: n.inlets.heardAt(status.Lead), MajorityHeard: n.inlets.majorityHeardAt(n.voters),

@@ -117,7 +117,8 @@ func (s *standstill) attend(ctx context.Context) {
 	waive := func(because string) {
 		n.Logger.Warn("going on without the absent voters: if a running voter's disk was reverted, acknowledged writes may be lost", "because", because)
 		waiving = n.drive(func() {
-			s.waiver = next
+			s.waiver, n.prover.trace.waived = next, true
+			n.reporter.announce()
 			n.elections.hurry(raft.None, campaignDelay)
 		})
 	}

@@ -25,6 +25,8 @@ type Witness struct {
 	mu      sync.Mutex
 	heard   map[uint64]heard
 	unsaved bool
+	// learned is what [Runs] has been told. It is not in the log.
+	learned map[uint64]heard
 	// passed holds the peers that have found nothing wrong with this disk.
 	passed map[uint64]bool
 }
@@ -53,7 +55,7 @@ func New(log *raftlog.Log, boot uint64) (*Witness, error) {
 	if boot == 0 {
 		boot = drawBoot()
 	}
-	w := &Witness{log: log, boot: boot, bootCounter: log.Counter(), heard: map[uint64]heard{}, passed: map[uint64]bool{}}
+	w := &Witness{log: log, boot: boot, bootCounter: log.Counter(), heard: map[uint64]heard{}, learned: map[uint64]heard{}, passed: map[uint64]bool{}}
 	if err := json.Unmarshal(log.Note(), &w.heard); err != nil {
 		return nil, fmt.Errorf("read the log's note: %w", err)
 	}
@@ -88,7 +90,7 @@ func (w *Witness) Record(from, boot, counter uint64) {
 func (w *Witness) RolledBack(from uint64, t CounterReport) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.heard[from].exposes(t.Boot, t.Counter)
+	return w.heard[from].exposes(t.Boot, t.Counter) || w.learned[from].exposes(t.Boot, t.Counter)
 }
 
 // Fell reports whether a peer has told of more than it says that it has now. That
@@ -147,6 +149,7 @@ func (w *Witness) Forget(id uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.heard, id)
+	delete(w.learned, id)
 }
 
 // Save hands new evidence to the log, and reports whether there was any. With
@@ -157,8 +160,10 @@ func (w *Witness) Save(limit int, isMember func(id uint64) bool) bool {
 	if !w.unsaved {
 		return false
 	}
-	if len(w.heard) > limit {
-		maps.DeleteFunc(w.heard, func(id uint64, _ heard) bool { return !isMember(id) })
+	for _, peers := range []map[uint64]heard{w.heard, w.learned} {
+		if len(peers) > limit {
+			maps.DeleteFunc(peers, func(id uint64, _ heard) bool { return !isMember(id) })
+		}
 	}
 	w.setNote()
 	w.unsaved = false

@@ -15,33 +15,60 @@ import (
 //
 // Promises: reboot-2.
 func TestVolumeThatIsRevertedAfterARunOnAnotherMachineLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	t.Run("whose peer stops at once", func(t *testing.T) {
+		s := start(t, 3)
+		s.requireExposure(s.revertAfterARunElsewhere(func(_, reverted, _ *node) { s.run(reverted) }))
+	})
+	t.Run("out of its peer's reach", func(t *testing.T) {
+		s := start(t, 3)
+		s.requireExposure(s.revertAfterARunElsewhere(func(witness, reverted, behind *node) {
+			s.runApart(reverted, behind)
+			s.expect("saved", "before the picture", reverted)
+			s.lead(behind) // a leader that is elected after its start needs no other's word
+			s.lead(witness)
+		}))
+	})
+}
+
+// The two that return have the disks and counters of a run in which the volume never moved.
+func TestVolumeThatIsRevertedAfterAResumeOnAnotherMachineLosesNoWrite(t *testing.T) {
 	s := start(t, 3)
+	_, _, behind := s.revertAfterARunElsewhere(func(witness, reverted, behind *node) {
+		behind.Kill()
+		s.run(reverted)
+		s.resume(witness)
+	})
+	knownbug.Fails(t, s.lossOf(behind, "saved", "on two disks"))
+}
+
+func (s *stage) revertAfterARunElsewhere(run func(witness, reverted, behind *node)) (witness, reverted, behind *node) {
 	witness, followers := s.roles()
-	reverted, behind := followers[0], followers[1]
+	reverted, behind = followers[0], followers[1]
 	s.put(witness, "saved", "before the picture")
 	s.converged(s.Nodes()...)
 	s.must(reverted.Terminate(s.within(patience)))
 	disk, counter := s.stopAndSave(reverted)[0], cluster.RuntimeDir(reverted.DataDir)
 	s.must(os.CopyFS(counter+".home", os.DirFS(counter)))
 	reverted.LoseCounter()
-	s.run(reverted)
+	run(witness, reverted, behind)
 	s.awaitLatestLog(reverted, "this disk is proven")
-	s.must(behind.Terminate(s.within(patience)))
+	behind.Kill()
 	s.put(witness, "saved", "on two disks")
 	s.KillAll()
 
 	s.must(disk.RollBack())
 	s.must(os.Rename(counter+".home", counter))
+	s.Heal()
 	s.run(reverted, behind)
-	refusal := cluster.Poll(s.within(3*longEnough), func() error { // they wait if its peer has stored what it heard of that run
-		_, err := s.tryGet(behind, "saved", false)
-		return err
-	})
-	var fault error
-	if refusal == nil {
-		fault = s.lossOf(behind, "saved", "on two disks")
-	}
-	knownbug.FailsAtTimes(t, fault)
+	return witness, reverted, behind
+}
+
+func (s *stage) requireExposure(witness, reverted, behind *node) {
+	s.serveNothing(behind)
+	s.awaitLatestLog(reverted, "it was rolled back")
+	s.run(witness)
+	s.expect("saved", "on two disks", s.Nodes()...)
 }
 
 // Promises: restore-13.

@@ -24,6 +24,7 @@ type counters struct {
 	mu sync.Mutex
 	// first is what each held after its first write, which is all that a device is sure to keep.
 	first, latest map[proof.Key]proof.Reading
+	note          string
 }
 
 func newCounters(place CounterPlace) *counters {
@@ -59,7 +60,19 @@ type counterOf struct {
 func (c counterOf) Read(key proof.Key) proof.Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.latest[key]
+	reading := c.latest[key]
+	if reading.Exact {
+		reading.Note = c.note
+	}
+	return reading
+}
+
+func (c counterOf) SetNote(note []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.process.alive() {
+		c.note = string(note)
+	}
 }
 
 func (c counterOf) Write(key proof.Key, value uint64) error {

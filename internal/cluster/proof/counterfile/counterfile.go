@@ -39,6 +39,7 @@ type Counter struct {
 	mu    sync.Mutex
 	key   proof.Key // zero unless a file is being written
 	value uint64
+	note  string
 	guard guard
 }
 
@@ -94,7 +95,7 @@ func (c *Counter) Write(key proof.Key, value uint64) error {
 	err, kept := c.nowhere, false
 	for _, p := range c.places {
 		if first {
-			p.open(key, record{value, c.boot})
+			p.open(key, record{value, c.boot, c.note})
 		} else {
 			p.write(key, value)
 		}
@@ -104,6 +105,18 @@ func (c *Counter) Write(key proof.Key, value uint64) error {
 		return nil
 	}
 	return err
+}
+
+// SetNote implements proof.Counter.
+func (c *Counter) SetNote(note []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.note = string(note)
+	for _, p := range c.places {
+		if p.file != nil {
+			p.check(c.key, record{c.value, c.boot, c.note}.writeTo(p.file.File))
+		}
+	}
 }
 
 // Erase implements proof.Counter.
@@ -132,9 +145,9 @@ func (c *Counter) refresh() {
 	c.renewGuard()
 	for _, p := range c.places {
 		if p.intact(c.key) {
-			p.check(c.key, record{c.value, c.boot}.writeTo(p.file.File))
+			p.check(c.key, record{c.value, c.boot, c.note}.writeTo(p.file.File))
 		} else {
-			p.open(c.key, record{c.value, c.boot})
+			p.open(c.key, record{c.value, c.boot, c.note})
 		}
 	}
 }
@@ -145,7 +158,7 @@ func (c *Counter) Close() (err error) {
 	defer c.mu.Unlock()
 	c.key = proof.Key{}
 	for _, p := range c.places {
-		err = errors.Join(err, p.seal(c.value))
+		err = errors.Join(err, p.seal(c.value, c.note))
 		p.close()
 	}
 	return err

@@ -182,3 +182,17 @@ func BenchmarkWrite(b *testing.B) {
 		must(b, c.Write(key, value))
 	}
 }
+
+func TestANoteLastsAsLongAsItsCounter(t *testing.T) {
+	m := machine{runtimeDir: t.TempDir()}
+	c := open(t, m, "")
+	c.SetNote([]byte("set before the first copy"))
+	must(t, c.Write(key, 6))
+	expect(t, open(t, m, ""), proof.Reading{Value: 6, Exact: true, Note: "set before the first copy"})
+	c.SetNote([]byte("shorter"))
+	must(t, c.Write(key, 7))
+	expect(t, open(t, m, ""), proof.Reading{Value: 7, Exact: true, Note: "shorter"})
+	_, err := c.places[0].file.WriteAt([]byte("?"), 55)
+	must(t, err)
+	expect(t, open(t, m, ""), proof.Reading{})
+}

@@ -38,7 +38,7 @@ func (p *place) read(key proof.Key, boot bootID) proof.Reading {
 	}
 	defer f.Close()
 	r, ok := readRecord(f)
-	return proof.Reading{Value: r.value, Exact: ok && (r.boot == boot || r.boot == sealed && p.lasting)}
+	return proof.Reading{Value: r.value, Exact: ok && (r.boot == boot || r.boot == sealed && p.lasting), Note: r.note}
 }
 
 // open starts writing a key's file with this record.
@@ -86,11 +86,11 @@ func (p *place) erase(key proof.Key) {
 }
 
 // seal lets the value outlast the boot. Whichever part of that fails, the file is right or missing.
-func (p *place) seal(value uint64) error {
+func (p *place) seal(value uint64, note string) error {
 	if p.file == nil || !p.lasting {
 		return nil
 	}
-	return errors.Join(record{value, sealed}.writeTo(p.file.File), p.file.Sync())
+	return errors.Join(record{value, sealed, note}.writeTo(p.file.File), p.file.Sync())
 }
 
 func (p *place) close() {

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -22,6 +25,8 @@ var sealed = bootID{'s', 'e', 'a', 'l', 'e', 'd'}
 type record struct {
 	value uint64
 	boot  bootID
+	// note is one line. The fourth release passes over it.
+	note string
 }
 
 // The value shares one word with its checksum, so that no kill can part the two.
@@ -31,19 +36,31 @@ func pack(value uint64) uint64 {
 	return value<<checksumBits | uint64(uint16(crc32.ChecksumIEEE(binary.LittleEndian.AppendUint64(nil, value))))
 }
 
+func noteLine(note string) string {
+	if note == "" {
+		return ""
+	}
+	return fmt.Sprintf("%x %s\n", crc32.ChecksumIEEE([]byte(note)), note)
+}
+
 func (r record) writeTo(f *os.File) error {
-	_, err := f.WriteAt(append(binary.NativeEndian.AppendUint64(nil, pack(r.value)), r.boot[:]...), 0)
+	_, err := f.WriteAt(slices.Concat(binary.NativeEndian.AppendUint64(nil, pack(r.value)), r.boot[:], []byte(noteLine(r.note))), 0)
 	return err
 }
 
 func readRecord(f *os.File) (_ record, ok bool) {
-	var data [wordSize + len(bootID{})]byte
-	_, err := f.ReadAt(data[:], 0)
-	word := binary.NativeEndian.Uint64(data[:])
-	if err != nil || word != pack(word>>checksumBits) {
+	const noteAt = wordSize + len(bootID{})
+	data, err := io.ReadAll(f)
+	if err != nil || len(data) < noteAt {
 		return record{}, false
 	}
-	return record{word >> checksumBits, bootID(data[wordSize:])}, true
+	word := binary.NativeEndian.Uint64(data)
+	line, _, _ := strings.Cut(string(data[noteAt:]), "\n")
+	_, note, _ := strings.Cut(line, " ")
+	if word != pack(word>>checksumBits) || len(data) > noteAt && line+"\n" != noteLine(note) {
+		return record{}, false
+	}
+	return record{word >> checksumBits, bootID(data[wordSize:]), note}, true
 }
 
 // mappedFile holds a record whose value is set without a system call.
