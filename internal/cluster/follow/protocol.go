@@ -60,7 +60,7 @@ type request struct {
 	// Part is set by a partial replica.
 	Part *part `json:",omitempty"`
 
-	// whole is History with all its epochs. It is sent only to show where a fork began.
+	// whole is History with all its epochs. It is sent only where the last few cannot show where a fork began.
 	whole epoch.History
 }
 

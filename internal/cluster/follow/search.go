@@ -219,8 +219,11 @@ func (s *search) report(ctx context.Context, url string, level int, to chan<- ou
 func (s *search) ask(ctx context.Context, url string) (*feed, error) {
 	req := s.request
 	f, err := s.send(ctx, url, req)
-	if err != nil || !f.answer.Forked || len(req.whole.Epochs) <= len(req.History.Epochs) {
+	if err != nil || f.answer.Accepted || len(req.whole.Epochs) <= len(req.History.Epochs) {
 		return f, err
+	}
+	if !f.answer.Forked && f.answer.Beat.Applied >= req.History.Epochs[0].First {
+		return f, nil
 	}
 	_ = f.conn.Close()
 	req.History = req.whole

@@ -39,6 +39,7 @@ func (r rolledBackVoter) answersOnWaking() error {
 	time.Sleep(50 * time.Millisecond) // a read that is sent later only tries less
 	r.reader.Resume()
 	reading.Wait()
+	r.acceptLoss(r.voter)
 	r.overtake()
 	return cmp.Or(append(faults, r.firstAnswer(""))...)
 }
@@ -63,6 +64,7 @@ func TestReadReplicaWithNoFeedGivesNoWrongAnswerWhenARollbackReachesItsIndex(t *
 	s.expect("saved", "before the rollback", reader)
 	index := s.status(reader).RaftAppliedIndex
 	reader.Pause()
+	sibling.Pause() // or it would stop the voter before the reader wakes
 	r.rollBackTo(disk, index)
 	s.must(r.answersOnWaking())
 }
