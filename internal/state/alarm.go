@@ -46,7 +46,7 @@ func storeAlarms(b *backend.Batch, alarms []*pb.AlarmMember) {
 // keys or leases but renewal; NOSPACE stops those that need room.
 func checkAlarms(r backend.Reader, k kind, grows bool) error {
 	switch k {
-	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindSpendRevision, kindLeaseGrant, kindLeaseRevoke, kindExpire, kindMirrorChanges, kindWithdraw:
+	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindSpendRevision, kindSkipRevisions, kindLeaseGrant, kindLeaseRevoke, kindExpire, kindMirrorChanges, kindWithdraw:
 	default:
 		return checkFrozenAccounts(r, k)
 	}

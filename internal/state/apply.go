@@ -187,6 +187,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		result.TTLs, err = u.keepSessions(e)
 	case kindSpendRevision:
 		err = u.spendRevision(e.body)
+	case kindSkipRevisions:
+		err = u.skipRevisions(e.body)
 	case kindNameStore:
 		err = u.nameStore(e.body)
 	case kindEnrol:

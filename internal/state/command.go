@@ -77,7 +77,9 @@ func (c Command) kind() kind {
 }
 
 // Compacts reports whether the command may raise the floor.
-func (c Command) Compacts() bool { return c.kind() == kindCompact || c.kind() == kindSpendRevision }
+func (c Command) Compacts() bool {
+	return c.kind() == kindCompact || c.kind() == kindSpendRevision || c.kind() == kindSkipRevisions
+}
 
 // known reports whether this build can apply c, which must have its prefix.
 func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c[1]).since()) }

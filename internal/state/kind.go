@@ -63,7 +63,8 @@ const (
 	kindRegions     kind = 103
 
 	// Any higher kind needs cluster version 5.
-	kindWithdraw kind = 104
+	kindWithdraw      kind = 104
+	kindSkipRevisions kind = 108
 )
 
 // since returns the cluster version that brought the kind.
@@ -131,6 +132,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindManyOpsTxn:     {},
 	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
 	kindHoldLeases:     {},
+	kindSkipRevisions:  {},
 	kindWithdraw:       {},
 }
 

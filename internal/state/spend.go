@@ -34,10 +34,6 @@ func (u *update) spendRevision(body []byte) error {
 	} else if newest != u.revision {
 		return nil
 	}
-	u.revision++
-	u.floor = u.revision
-	if len(u.effects.Events) == 0 {
-		u.effects.EventsOmitted = true // or nothing would tell the watchers that the revision has moved
-	}
+	u.compactAhead(u.revision + 1)
 	return nil
 }

@@ -205,9 +205,13 @@ func (e *Examiner) standOff(why error, note func(*datadir.Identity)) {
 	e.Stop(why)
 }
 
-func (e *Examiner) endStandoff() error {
+func (e *Examiner) endStandoff(past int64) error {
 	e.Logger.Warn("an operator has chosen this replica's history")
-	return e.Store.UpdateIdentity(func(id *datadir.Identity) { id.Rivals, id.Loss.Accepted = nil, id.Loss.Shown })
+	return e.Store.UpdateIdentity(func(id *datadir.Identity) {
+		if id.Rivals = nil; id.Loss.Open() {
+			id.Loss.Accepted, id.Loss.Past = id.Loss.Shown, past
+		}
+	})
 }
 
 // AwaitChoice holds back a member that is in a standoff. The other side's silence does not end that: it may be only a partition.
@@ -216,7 +220,7 @@ func (e *Examiner) AwaitChoice(ctx context.Context) error {
 	reminders := rate.Sometimes{Interval: reminderInterval}
 	for chosen := e.Store.Dir.ResumeRequests(); len(rivals) > 0; rivals = e.Store.Identity().Rivals {
 		if chosen() {
-			return e.endStandoff()
+			return e.endStandoff(e.revisionPastLoss())
 		}
 		e.Store.ReportFork(rivals[0])
 		reminders.Do(func() { e.Logger.Error("refusing clients", "reason", e.Standoff(), "otherSide", rivals) })

@@ -6,14 +6,16 @@ package fork
 
 import (
 	"errors"
+	"time"
 
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // ErrLostWrites ends a replica's life, as ErrStandoff does.
 var ErrLostWrites = errors.New("another replica has committed writes that this cluster has lost, so its voters were rolled back. " +
-	"Restore the cluster from that replica's disk or, to go on without those writes, run `swapline resume --data-dir DIR` on one voter")
+	"Restore the cluster from that replica's disk or, to go on without those writes and the history of keys, run `swapline resume --data-dir DIR` on one voter")
 
 // MeetReadReplica takes the forked history of a read replica that has called this member while it had a
 // majority. It reports whether the member stops over that, in which case the read replica is to keep to its own.
@@ -43,10 +45,25 @@ func (e *Examiner) standOffOver(lost uint64, holders []string) bool {
 func (e *Examiner) hearFellow(own, fellow side) {
 	switch {
 	case own.Loss.Open() && fellow.Loss.Accepted >= own.Loss.Shown:
-		if err := e.endStandoff(); err != nil {
+		if err := e.endStandoff(fellow.Loss.Past); err != nil {
 			e.Stop(err)
 		}
 	case fellow.Loss.Open() && own.History.At(fellow.Loss.Shown).ID != 0:
 		e.standOffOver(fellow.Loss.Shown, fellow.Rivals)
+	}
+}
+
+// revisionPastLoss goes by the time in microseconds, as a restore does, unless the store is ahead of that.
+func (e *Examiner) revisionPastLoss() int64 {
+	const blindRaise = 1_000_000_000
+	view := e.Store.Backend.Pin()
+	defer view.Release()
+	switch clock, own := time.Now().UnixMicro(), view.Mark().Revision; {
+	case e.Store.Version() < state.SkipsSince:
+		return 0
+	case own >= clock:
+		return own + blindRaise
+	default:
+		return clock
 	}
 }

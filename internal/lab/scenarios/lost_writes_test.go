@@ -3,11 +3,16 @@
 package scenarios
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 // The reader reaches one voter, and the lost history has more leaders than a request for a feed names.
@@ -52,4 +57,30 @@ func TestVotersThatAreShownLostWritesRefuseClientsUntilOneIsResumed(t *testing.T
 	s.run(late)
 	s.expect("saved", "after the rollback", late)
 	s.allServe(voters...)
+}
+
+// The client has seen the lost history, and resumes at a voter that has since used its revisions for other writes.
+//
+// Promises: fork-9.
+func TestWatchOfALostHistoryEndsOnceTheLossIsAccepted(t *testing.T) {
+	r := rollBackUnderAReader(t, 0, 0)
+	r.overtake()
+	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{r.voter.ClientURL}})
+	resume := func() clientv3.WatchChan {
+		return client.Watch(r.within(patience), "saved", clientv3.WithRev(lostWrites))
+	}
+	early := resume()
+	r.run(r.reader)
+	r.acceptLoss(r.voter)
+	if response := <-early; !errors.Is(response.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a watch that has skipped events got %+v, want to hear that it must read afresh", response)
+	}
+	if response := <-resume(); !errors.Is(response.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a later one got %+v", response)
+	}
+	next := r.put(r.voter, "saved", "after the choice")
+	r.expect("saved", "after the choice", r.reader)
+	if response := <-client.Watch(r.within(patience), "saved", clientv3.WithRev(next)); len(response.Events) != 1 {
+		t.Errorf("a new watch got %+v, want the write", response)
+	}
 }

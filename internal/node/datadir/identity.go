@@ -111,7 +111,11 @@ type Meeting struct {
 }
 
 // Loss has the last loss that a replica has Shown, and the last that an operator has Accepted, as [epoch.LostIn] names them.
-type Loss struct{ Shown, Accepted uint64 }
+type Loss struct {
+	Shown, Accepted uint64
+	// Past, unless it is zero, is a revision above all of the accepted loss.
+	Past int64
+}
 
 // Open reports whether an operator has yet to choose.
 func (l Loss) Open() bool { return l.Shown > l.Accepted }

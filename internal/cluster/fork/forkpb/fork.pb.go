@@ -39,6 +39,7 @@ type Side struct {
 	Rivals        []string           `protobuf:"bytes,9,rep,name=rivals,proto3" json:"rivals,omitempty"`
 	LossShown     uint64             `protobuf:"varint,10,opt,name=loss_shown,json=lossShown,proto3" json:"loss_shown,omitempty"`
 	LossAccepted  uint64             `protobuf:"varint,11,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	LossPast      int64              `protobuf:"varint,12,opt,name=loss_past,json=lossPast,proto3" json:"loss_past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +151,13 @@ func (x *Side) GetLossAccepted() uint64 {
 	return 0
 }
 
+func (x *Side) GetLossPast() int64 {
+	if x != nil {
+		return x.LossPast
+	}
+	return 0
+}
+
 type Former struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -214,7 +222,7 @@ var File_internal_cluster_fork_forkpb_fork_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_fork_forkpb_fork_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/fork/forkpb/fork.proto\x12\rswapline.fork\x1a&internal/cluster/memberpb/member.proto\"\xd6\x02\n" +
+	"'internal/cluster/fork/forkpb/fork.proto\x12\rswapline.fork\x1a&internal/cluster/memberpb/member.proto\"\xf3\x02\n" +
 	"\x04Side\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x14\n" +
@@ -228,7 +236,8 @@ const file_internal_cluster_fork_forkpb_fork_proto_rawDesc = "" +
 	"\n" +
 	"loss_shown\x18\n" +
 	" \x01(\x04R\tlossShown\x12#\n" +
-	"\rloss_accepted\x18\v \x01(\x04R\flossAccepted\"J\n" +
+	"\rloss_accepted\x18\v \x01(\x04R\flossAccepted\x12\x1b\n" +
+	"\tloss_past\x18\f \x01(\x03R\blossPast\"J\n" +
 	"\x06Former\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x10\n" +
