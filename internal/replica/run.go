@@ -59,6 +59,7 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 			}
 		})
 	}
+	vital(r.store.ScrubLog)
 	start(r.monitor.Run)
 	start(r.leases.Renewals.Renewer.Run)
 	start(r.leases.Holders.Run)

@@ -9,10 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Raft has no more use for the entry, so nothing but the feed reads it before the next start.
@@ -26,17 +22,23 @@ func TestLogDamageThatOnlyAFeedMeetsIsReported(t *testing.T) {
 	s.awaitLog(voter, "this disk cannot be trusted")
 }
 
-// The scrub reads a storage file of this size in one step, and takes one every 4 s.
+// Promises: disk-9.
 func TestScrubFindsDamageInTheLog(t *testing.T) {
-	s := start(t, 1)
-	voter := s.Node(0)
-	s.damageOldEntry(voter)
-	knownbug.Fails(t, cluster.Poll(s.within(12*time.Second), func() error {
-		if !strings.Contains(voter.Log(), "this disk cannot be trusted") {
-			return errors.New("the damage has not been reported")
-		}
-		return nil
-	}))
+	t.Parallel()
+	t.Run("of one voter of three", func(t *testing.T) {
+		s := start(t, 3)
+		voter := s.Node(0)
+		old := s.whole(voter)
+		s.damageOldEntry(voter)
+		s.awaitLog(voter, "scrub the log")
+		s.awaitNewID(voter, old)
+	})
+	t.Run("of a sole voter", func(t *testing.T) {
+		s := start(t, 1)
+		s.damageOldEntry(s.Node(0))
+		s.awaitLog(s.Node(0), "the log is damaged")
+		s.allServe(s.Node(0))
+	})
 }
 
 // damageOldEntry changes a byte in an entry that the voter has applied, and no longer has in memory.

@@ -27,3 +27,11 @@ const (
 	// measureInterval is how often trimming measures the log anew.
 	measureInterval = time.Second
 )
+
+// For scrub.go.
+const (
+	// logScrubInterval is that of the storage file's scrub.
+	logScrubInterval = 4 * time.Second
+	// damageReminder is how often a sole voter says that its log is damaged.
+	damageReminder = time.Minute
+)

@@ -64,7 +64,11 @@ func (s span) read(lo, hi uint64, out *page) error {
 	if err := s.segment.readAt(data, s.start); err != nil {
 		return err
 	}
-	hi = min(hi, s.last+1)
+	return s.decode(data, lo, min(hi, s.last+1), out)
+}
+
+// decode checks the span's frames until out is full, and adds the entries from lo up to hi.
+func (s span) decode(data []byte, lo, hi uint64, out *page) error {
 	for at := s.start; at < s.end && !out.full; {
 		f, ok := s.segment.decodeFrame(data[at-s.start:], at)
 		if !ok || !f.collect(lo, hi, out) {

@@ -164,8 +164,10 @@ func (s *segment) write(frames []byte, at int64) error {
 }
 
 // readAt reads bytes that must be there.
-func (s *segment) readAt(p []byte, at int64) error {
-	_, err := s.file.ReadAt(p, at)
+func (s *segment) readAt(p []byte, at int64) error { return s.readFrom(s.file, p, at) }
+
+func (s *segment) readFrom(file io.ReaderAt, p []byte, at int64) error {
+	_, err := file.ReadAt(p, at)
 	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: ends before byte %d: %w", s.path, at+int64(len(p)), vfs.ErrDamaged)
 	}
