@@ -27,7 +27,7 @@ func isCommon(b backend.Bucket, key []byte) bool {
 	if b != schema.MetaBucket {
 		return slices.Contains(commonBuckets[:], b)
 	}
-	return !schema.ClosedDigests.Holds(key) && !schema.ContenderCalls.Holds(key) &&
+	return !schema.ClosedDigests.Holds(key) && !schema.ContenderCalls.Holds(key) && !schema.OldEpochs.Holds(key) &&
 		!slices.ContainsFunc(uncommonKeys, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 

@@ -4,6 +4,9 @@ package state
 // be compared with any other history, wherever a swap or a backup takes it.
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state/schema"
@@ -50,18 +53,34 @@ func Epochs(r backend.Reader) (epoch.History, error) {
 	return h, err
 }
 
-// recordEpoch adds an epoch, and forgets the oldest if there are too many.
+// recordEpoch adds an epoch, and drops the oldest from the history if there are too many.
 func recordEpoch(b *backend.Batch, e epoch.Epoch) error {
-	if version, err := ClusterVersion(b); err != nil || version < EpochsSince {
+	version, err := ClusterVersion(b)
+	if err != nil || version < EpochsSince {
 		return err
 	}
 	h, err := Epochs(b)
-	if err == nil {
-		h = h.Undigested().Open(e)
-		h.Epochs = h.Epochs[max(len(h.Epochs)-epoch.Kept, 0):]
-		b.Put(schema.MetaBucket, schema.EpochsKey, h.Append(nil))
+	if err != nil {
+		return err
 	}
-	return err
+	for h = h.Undigested().Open(e); len(h.Epochs) > epoch.Kept; h.Epochs = h.Epochs[1:] {
+		if version >= compat.Fifth {
+			b.Put(schema.MetaBucket, oldEpochKey(h.Epochs[0]), binary.AppendUvarint(nil, h.Epochs[1].First))
+		}
+	}
+	b.Put(schema.MetaBucket, schema.EpochsKey, h.Append(nil))
+	return nil
+}
+
+func oldEpochKey(e epoch.Epoch) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slices.Clip(schema.OldEpochs.From), e.Term), e.ID)
+}
+
+// WentOnFrom reports whether the file is known to have all that a history has committed, if that ends before the file's own begins.
+func WentOnFrom(r backend.Reader, old epoch.History) (bool, error) {
+	stored, err := r.Get(schema.MetaBucket, oldEpochKey(old.At(old.Committed)))
+	next, _ := binary.Uvarint(stored)
+	return old.Committed < next, err
 }
 
 // BeginRecords starts the digest, and the records of epochs and of former members, at b's last entry, whose epoch has this ID.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
@@ -135,7 +134,8 @@ func TestOnlyAFileThatHasGoneOnFromTheDiskIsTaken(t *testing.T) {
 	}{
 		"the same history":            {72, 3, false},
 		"another leader in that term": {99, 3, true},
-		"too far on to tell":          {72, epoch.Kept, true},
+		"the same, far on":            {72, epoch.Kept, false},
+		"another leader, far on":      {99, epoch.Kept, true},
 	} {
 		d, donor := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
 		lead(d, 2, 72)
@@ -157,7 +157,12 @@ func TestASoundDiskThatMissedVeryManyElectionsTakesAFile(t *testing.T) {
 	}
 	file := d.StageFrom(t, donor)
 	defer file.Discard()
-	knownbug.Fails(t, store.RequireContinuation(d.Store, file.View()))
+	must(t, store.RequireContinuation(d.Store, file.View()))
+
+	run(d, 1, blank)
+	if !errors.Is(store.RequireContinuation(d.Store, file.View()), epoch.ErrForked) {
+		t.Error("a disk that has more of that epoch takes the file too")
+	}
 }
 
 func TestABlankDiskHasTheHistoryThatAdmittedItUntilItsFirstFile(t *testing.T) {

@@ -59,6 +59,9 @@ func (s *Store) requireContinuation(file backend.Reader) error {
 	case lacks || relation == epoch.Forked || after.Index >= before.Index && after.Revision < before.Revision:
 		return Forked("this disk has writes that a newer file lacks, as after a rollback of the voters' disks", epoch.History{})
 	case relation == epoch.Unknown && own.At(own.Committed).ID != 0:
+		if wentOn, err := state.WentOnFrom(file, own); wentOn || err != nil {
+			return err
+		}
 		return Forked(fmt.Sprintf("this disk has missed over %d elections, so nothing shows that the cluster has gone on from it", epoch.Kept), epoch.History{})
 	}
 	return nil

@@ -54,6 +54,9 @@ var ClosedDigests = Span{From: []byte("~digests/"), To: []byte("~digests0")}
 // ContenderCalls are the keys of MetaBucket that list the Lock and Campaign calls on a key.
 var ContenderCalls = Span{From: []byte("~calls/"), To: []byte("~calls0")}
 
+// OldEpochs are the keys of MetaBucket that say where each epoch ended which EpochsKey has dropped, from the fifth version on.
+var OldEpochs = Span{From: []byte("~epochs/"), To: []byte("~epochs0")}
+
 // MaxKeyBytes limits keys and the names of users and roles.
 // It leaves room under backend.MaxKeySize, as some buckets put a prefix before them.
 const MaxKeyBytes = 32_000
