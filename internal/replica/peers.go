@@ -42,6 +42,7 @@ func (r *Replica) servePeers() {
 		peer.CallBranch:        r.census.ServeBranch,
 		peer.CallCensus:        r.census.Serve,
 		peer.CallTimeline:      r.Times.Serve,
+		peer.CallSamples:       r.sampler.Serve,
 		peer.CallReport:        r.surveyor.Own.Serve,
 		peer.CallStays:         r.Duties().ServeStays,
 		peer.CallProofKeys:     r.proofs.Serve,

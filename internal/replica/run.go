@@ -66,6 +66,9 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 	start(r.watches.Run)
 	start(func(ctx context.Context) { r.watches.Tend(ctx, r.borrower, r.config.ElectionTimeout) })
 	start(r.audit.Run)
+	if r.config.AuditInterval == 0 && !r.store.Partial() {
+		start(r.sampler.Run)
+	}
 	start(r.housekeeper.CatchUp)
 	start(r.housekeeper.Run)
 	start(r.quota.Run)

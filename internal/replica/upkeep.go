@@ -28,6 +28,7 @@ type upkeepParts struct {
 	Times upkeep.Timekeeper
 
 	audit       *upkeep.Audit
+	sampler     *upkeep.Sampler
 	quota       *upkeep.Quota
 	upgrade     *upkeep.Steering
 	housekeeper *upkeep.Housekeeper
@@ -145,6 +146,13 @@ func (r *Replica) wireChores() {
 			}
 		}
 	}
+	r.sampler = &upkeep.Sampler{Replica: self, Commit: r.writes.Commit, Ask: func(ctx context.Context) ([]byte, error) {
+		way, _ := r.routes.Get()
+		if way.Upstream.URL == "" {
+			return nil, raftnode.ErrNotLeader
+		}
+		return r.network.Call(ctx, way.Upstream, peer.CallSamples, nil)
+	}}
 	chores := []upkeep.Chore{
 		r.members.Publish, r.upgrade.Upgrade.Tend, r.quota.Tend, upkeep.NewRetention(self, c.CompactPeriod, c.CompactRevisions).Tend, r.audit.Tend,
 		self.NameStore, upkeep.Loss{Replica: self, Commit: r.writes.Commit}.Tend, r.Times.Tend, (&upkeep.Turns{Replica: self}).Tend,

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -41,6 +42,25 @@ func Hash(ctx context.Context, r backend.Reader) (uint64, error) {
 		}
 	}
 	return h.digest.Sum64(), nil
+}
+
+// HashChanges digests the changes after a revision that is not below the floor, through another.
+// It stops at the end of an earlier one once it has read so many bytes, and returns the last that it covers.
+func HashChanges(ctx context.Context, r backend.Reader, after, through int64, bytes int) (hash uint64, last int64, err error) {
+	h := hasher{query: &query{keyspace: keyspaceOf(r), ctx: ctx}, digest: xxhash.New()}
+	turn := cores.Turn{Rank: cores.Deferrable}
+	err = h.records(locator{revision: after + 1}, func(v *version) (bool, error) {
+		if v.at.revision > through {
+			return false, nil
+		}
+		h.addVersion(v, v.value)
+		if bytes -= len(h.scratch) + len(v.value); bytes <= 0 {
+			through = v.at.revision
+		}
+		turn.Step()
+		return true, h.step()
+	})
+	return h.digest.Sum64(), through, err
 }
 
 func (q *query) hashKV(req *pb.HashKVRequest) (*pb.HashKVResponse, error) {

@@ -48,6 +48,12 @@ const (
 	revisionGrace = 5 * time.Minute
 )
 
+// For sampler.go.
+const (
+	// sampleInterval is a little over the longest time between two flushes.
+	sampleInterval = 5 * time.Second
+)
+
 // For timeline.go.
 const (
 	// usualGap is the most time between two points of a replica that has been running.

@@ -25,6 +25,7 @@ const (
 	CallContest       Method = 33 // you were founded empty, and I have the data
 	CallSides         Method = 95 // my side of a fork, for yours
 	CallRuns          Method = 96 // the members' runs that I know of, for yours; the fourth release lacks it
+	CallSamples       Method = 97 // the leader's hashes of recent writes; the fourth release lacks it
 	CallKeepAlives    Method = 40
 	CallLiftBarrier   Method = 50  // I am about to publish this long command
 	CallMarkBarrier   Method = 51  // I have finished this long command; from cluster version 3
