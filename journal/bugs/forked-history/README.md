@@ -10,7 +10,7 @@
 | [copy-displaces-its-original](copy-displaces-its-original.md) | A copy of a voter's volume displaced its original | open |
 | [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | fixed |
 | [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
-| [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | open in part |
+| [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | fixed |
 | [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
 | [paused-read-replica-answers-after-a-rollback](paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes | fixed |
 | [read-replica-answers-just-after-a-rollback](read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback | fixed |
@@ -33,5 +33,6 @@
 | [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
 | [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |
-| [sound-disk-misses-too-many-elections](sound-disk-misses-too-many-elections.md) | A member that has missed 1,024 elections gives up a sound disk | open |
+| [sound-disk-misses-too-many-elections](sound-disk-misses-too-many-elections.md) | A member that has missed 1,024 elections gives up a sound disk | fixed |
+| [voters-serve-on-after-proof-of-a-loss](voters-serve-on-after-proof-of-a-loss.md) | Reverted voters served on after a replica had shown them the lost writes | fixed |
 | [unregistered-old-primary-never-yields](unregistered-old-primary-never-yields.md) | An old primary that was unregistered during an upgrade never yielded | fixed |

@@ -1,18 +1,22 @@
 # A volume's run on another machine left no trace
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#a-volume-is-reverted-after-a-run-on-another-machine).
+**Status:** fixed, but for [a limit](../../../docs/known-issues.md#a-volume-is-resumed-on-another-machine-and-then-reverted).
 
 **Found by** a model-run reading of [the rule on proving a disk](../../decisions/membership/proving-a-disk.md).
 
 **How it showed.** A volume ran on a second machine, and saved a write while one peer was down. Reverted and back on the first, it was proven by that machine's counter, and made a majority with that peer.
 
-**Cause.** The peer had confirmed the run on the second machine, but knew only its counter. In an idle cluster that had not moved, however long the run lasted.
+**Cause.** Only a peer can know of the run on the second machine, and nothing made sure that this one did.
 
-**Fix.** An unproven voter adds two to its counter when it confirms a leader, and reports that ahead of its first acknowledgement. A peer saves the first rise of a run at once.
+**A first fix** had the run add two to its counter and report that. A peer that stopped before its next sync, or was out of reach, still knew nothing. The write was lost in 1 run of 8.
 
-**Cost.** One sync at each voter after a reboot.
+**Fix.** An unproven follower counts for nothing until so many peers know of its run that every majority has one (`raftnode/trace.go`). It calls each, and one passes the word on to those that it cannot reach.
+A candidate's report goes ahead of its request for votes, so each grant says as much. A peer keeps the word in its own counter's file (`witness/runs.go`). That needs no sync, so a hung disk keeps nobody out.
+A peer that loses the file is unproven itself, and gets the word back in the answers to its own calls.
 
-**Left.** A peer that stops between confirming the run and saving the rise, which takes a sync at each end. A voter that confirms a newly elected leader need not have reached the other peers at all.
-To wait for the peers' syncs would close that, but one hung disk would then keep a rebooted voter of three out. That was not built.
+**Cost.** After a reboot, a follower waits for one sync and one call before it counts or serves.
 
-**Tests.** `TestAnIdleRunLeavesTheCounterOfAnotherMachineBehind` (raftnode). `TestVolumeThatIsRevertedAfterARunOnAnotherMachineLosesNoWrite` stops the peer just after the confirmation, and still lost the write in 1 run of 8.
+**What no code can mend.** `swapline resume` lets the run go on while a peer is down throughout. That peer and the reverted volume, back beside its old counter, then equal a sound majority after a crash, which reboot-3 promises to go on.
+A peer on an earlier release lacks the call, and is not waited for. A new member is told of earlier runs, but its promotion does not wait for that.
+
+**Tests.** `TestVolumeThatIsRevertedAfterARunOnAnotherMachineLosesNoWrite` (lab/scenarios), `TestANoteLastsAsLongAsItsCounter` (counterfile). `TestVolumeThatIsRevertedAfterAResumeOnAnotherMachineLosesNoWrite` is expected to fail.

@@ -28,3 +28,7 @@ This build does not look through it, tries the link out when it makes it, and re
 **Tests.** `TestAnyThreeOfFiveKilledVotersResumeWhileTheThirdVersionIsHeld`, `TestUpgradedVoterThatMissedAMoveFindsAnOldBuild` and `TestVoterThatMissedARemovalResumesWithAnOldBuild` (lab/scenarios), which run no `swapline resume`. `TestOnlyAnOldReleaseTripsTheGuard` (proof/counterfile).
 The picture in `TestVoterThatIsRevertedAfterARunOnTheThirdReleaseLosesNoWrite` includes the link.
 The test of a missed move failed one run of nine, in which it killed the voter within 170 ms of its first link on this build, probably before it had a counter. These tests now wait for that counter.
+
+**A plain container's restart must count as a reboot.** Its `/run` lasts, so the tripwire could lie there. But the old release has another image, and so runs in another container, which shares only the volume.
+Stop the new container, run the old one, revert the volume, and start the new one again: each of its files is as after a plain restart, wherever the tripwire is. A peer that was down meanwhile knows nothing either.
+So a rule that proves the one proves the other, and loses a write. The wait ends for good at cluster version 4.

@@ -14,4 +14,6 @@
 
 **Left.** A reboot takes the note, unless `--counter-dir` is set. The machine then equals a new one, where `new` must found a store, as kubeadm and Helm charts rely on. A directory that was emptied on the same volume founds one too, since that is how users of etcd start afresh.
 
+Two more ideas change no input. To found only where `new` is given outright would refuse kubeadm's first member, which leaves the flag out, and spare no chart that gives it. To fail `status --check` without a store ID is a warning, and would fail every such installation.
+
 **Tests.** `TestVoterWhoseVolumeIsNotMountedFoundsNoEmptyStore` (lab/scenarios). `TestWipedFoundersThatHearNoSurvivorDenyNothing` is still expected to fail.

@@ -11,4 +11,4 @@
 | [log-without-marks-forgets-writes](log-without-marks-forgets-writes.md) | A log without its `marks` passed for whole | fixed |
 | [scrub-never-reads-the-disk](scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file | fixed |
 | [unmarked-batch-is-lost-unnoticed](unmarked-batch-is-lost-unnoticed.md) | A disk could lose the last 250 ms of acknowledged writes unnoticed | fixed |
-| [log-has-no-scrub](log-has-no-scrub.md) | The log has no scrub | open |
+| [log-has-no-scrub](log-has-no-scrub.md) | The log has no scrub | fixed |

@@ -40,7 +40,7 @@ Both sides read the same two numbers, so a wrong clock can pick the wrong side b
   The replica now also ends a new watch that starts where only the lost history explains.
 - **A property test of the judge** found a pair in which both gave way: an ID that was added before the fork, claimed after it, and removed on one side. A recorded removal now counts as having known it.
 - **A blank disk had no history to compare.** In one seed of the simulator, both sides admitted one, and the false side's leader took it over with a higher term. It now holds to the history in the consent that it took.
-- **Raising the revision past the lost one, and compacting,** would end every stale watch on every replica. By reading, it lets one returning disk destroy the cluster's history, so it was not built.
+- **Raising the revision past the lost one, and compacting,** would end every stale watch on every replica. By reading, it lets one returning disk destroy the cluster's history, so it now waits for an operator.
 
 ## What stays for cluster version 3
 
@@ -58,16 +58,15 @@ With other voters it only reports the fork, as the strays of a false history gre
 - **A watch that resumes on a replica which never had the lost history.** Its request has only a revision, and equals one that etcd's protocol allows.
   `TestWatchThatResumesAfterARollbackSkipsNoEvent` is expected to fail.
 - **A leader that is reverted with its memory** goes on in its epoch. That takes [a digest of the entries](entry-digests.md).
-- A member that has missed over 1,024 elections, and needs a file, cannot be compared. It keeps its disk and rejoins under a new ID.
 
-A model-run reading weighed these ways to narrow what is left. None was built.
+A model-run reading weighed these ways to narrow what is left. [One is built](../../bugs/forked-history/voters-serve-on-after-proof-of-a-loss.md), with a jump of the revision.
 
 | Idea | Verdict |
 |---|---|
 | Voters with no counters wait for their listed read replicas | Their disks equal those after a plain reboot of all, which reboot-3 promises to go on. A dead read replica would stop it |
-| Voters stand off once a read replica shows lost writes | They have answered without those writes by then, and each side has writes that the other lacks. It would end further wrong answers, and give up fork-2. It is possible |
+| Voters stand off once a read replica shows lost writes | Built. The read replica starts afresh once an operator has chosen |
 | A sole voter with no counter waits, or takes no members, if its settings name peers | A cluster that grew from one names none. One that shrank to one would wait after each reboot, against reboot-3 |
-| The revision jumps to the clock when only unproven voters elect | It would mend the resumed watch, except where reverted counters vouch for the disks. It needs a new command ahead of the term's first write, and rules for a running job, an archive and a migration. It is left to try |
+| The revision jumps to the clock when only unproven voters elect | It would mend the resumed watch, except where reverted counters vouch for the disks. Every power cut would end all watches and the history of keys. It jumps only once a loss has been shown |
 
 **Tests.** `TestCompare` and `TestCompareAgreesWithTheEntries` (epoch), `TestJudge` and `TestNeverDoBothGiveWayOrTwoMajoritiesGoOn` (fork), `TestASecondLeaderInOneTermIsNotFollowed` (raftnode),
 `TestUndoneRevertStopsOnlyTheFalseHistory`, `TestTwoMajoritiesOfUnknownAgeStandOffUntilAnOperatorChooses` and `TestWatchersOfAReadReplicaMissNothingInSilenceAfterARollback` (lab/scenarios).
