@@ -145,7 +145,9 @@ func (e *Examiner) serve(_ context.Context, from peer.Identity, body []byte) ([]
 	if err = errors.Join(err, other.decode(body)); err != nil {
 		return nil, err
 	}
-	e.weigh(own, other)
+	if !own.Searched || other.lostIn(own) <= other.Loss.Shown { // or it might give way before its answer has shown the loss
+		e.weigh(own, other)
+	}
 	return own.encode()
 }
 

@@ -131,6 +131,7 @@ func TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory(t *testing.T) {
 	s.put(trio[1], "saved", "in the other history")
 	s.runApart(witness, trio[0])
 	s.acceptLoss(trio[1])
+	s.lead(trio[1])
 	s.expect("saved", "in the other history", witness)
 	s.awaitLog(witness, "has lost acknowledged writes")
 	s.kept(witness, "*doubted")

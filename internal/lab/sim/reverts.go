@@ -3,7 +3,6 @@ package sim
 // These stories take volumes back to earlier pictures, with their inodes intact.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -284,9 +282,19 @@ func (o operator) revertAllVoters() {
 		}
 	}
 	o.cutPower(ahead, fresh)
-	o.compactPast(lost.revision + 1) // they end a watch from those revisions, and the clients' checker knows of no fork
+	const farAhead = 100_000 // of any compaction by the clients
+	var floor int64
+	o.await(o.machines[0], "skip the lost revisions", func(ctx context.Context) error {
+		reply, err := o.watchMarkers(ctx, o.machines[0], lost.revision+farAhead).Recv()
+		if floor = reply.GetCompactRevision(); err == nil && floor == 0 {
+			return errors.New("a watch goes on from them")
+		}
+		return err
+	})
+	o.read(o.write(o.machines[0]), o.machines...)
+	time.Sleep(2 * time.Second) // for every watch hub to hear of it
 	for _, m := range o.machines {
-		o.requireFloor(m, lost.revision+2)
+		o.requireFloor(m, floor)
 	}
 }
 
@@ -302,28 +310,6 @@ func (o operator) acceptLoss() {
 	}
 	m := pick(o.random, o.voters())
 	o.await(m, "take a resume", func(ctx context.Context) error { return datadir.Resume(ctx, m.DataDir()) })
-}
-
-func (o operator) compactPast(revision int64) {
-	m := o.machines[0]
-	for last := o.write(m); last.revision <= revision; {
-		last = o.write(m)
-	}
-	o.await(m, "compact", func(ctx context.Context) error {
-		_, err := pb.NewKVClient(m.conn()).Compact(ctx, &pb.CompactionRequest{Revision: revision + 1})
-		return unless(rpctypes.ErrGRPCCompacted, err)
-	})
-	time.Sleep(2 * time.Second) // for the first machine to have it in its log, and every watch hub to hear of it
-	var compacted uint64
-	for _, other := range o.machines { // a read replica may first have to wait for a dead one's place in the tree
-		o.await(other, "apply a compaction", func(ctx context.Context) error {
-			status, err := pb.NewMaintenanceClient(other.conn()).Status(ctx, &pb.StatusRequest{})
-			if compacted = cmp.Or(compacted, status.GetRaftIndex()); err == nil && status.RaftAppliedIndex < compacted {
-				return fmt.Errorf("it is at index %d of %d", status.RaftAppliedIndex, compacted)
-			}
-			return err
-		})
-	}
 }
 
 // lengthenLog adds entries that take no revision.
