@@ -88,6 +88,9 @@ func (e *Examiner) Bars(member, since uint64, history epoch.History) bool {
 // Examine exchanges sides with whichever member is at an address, and with that one's rivals.
 func (e *Examiner) Examine(ctx context.Context, to peer.Address) {
 	fellow := e.exchange(ctx, to, false)
+	if fellow.Loss.Open() { // its rival has no majority
+		return
+	}
 	for _, url := range fellow.Rivals {
 		e.exchange(ctx, peer.Address{URL: url}, fellow.Working)
 	}

@@ -168,8 +168,15 @@ func (p *prover) follow(leader, term uint64) bool {
 }
 
 // withholds reports whether a message would help a leader that this node may have helped to replace.
+// The empty answer that tells an earlier leader of this node's term is no help.
 func (p *prover) withholds(m *raftpb.Message) bool {
-	return !p.confirmed && (m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp)
+	if p.confirmed {
+		return false
+	}
+	if m.GetType() == raftpb.MsgAppResp {
+		return m.GetIndex() != 0 || m.GetTo() == p.node.raft.BasicStatus().Lead
+	}
+	return m.GetType() == raftpb.MsgHeartbeatResp
 }
 
 // latestTerm returns the highest term that this member may have reached, for a poll.

@@ -169,3 +169,13 @@ func TestAnIdleRunLeavesTheCounterOfAnotherMachineBehind(t *testing.T) {
 		}
 	})
 }
+
+// It stood just as another won, and that one's followers ignore it. Only its term can end that leader's.
+func TestAnUnprovenVoterTellsAnEarlierLeaderOfItsTerm(t *testing.T) {
+	r := startRig(t, false)
+	r.hear(raftpb.MsgVote, 3, 3, &raftpb.Message{RejectHint: new(hintWeighsGrants)})
+	r.sync()
+	r.hear(raftpb.MsgHeartbeat, 2, 2, &raftpb.Message{})
+	r.sync()
+	r.expectSent(2, raftpb.MsgAppResp, "term 3, index 0")
+}

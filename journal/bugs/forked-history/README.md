@@ -36,3 +36,4 @@
 | [sound-disk-misses-too-many-elections](sound-disk-misses-too-many-elections.md) | A member that has missed 1,024 elections gives up a sound disk | fixed |
 | [voters-serve-on-after-proof-of-a-loss](voters-serve-on-after-proof-of-a-loss.md) | Reverted voters served on after a replica had shown them the lost writes | fixed |
 | [unregistered-old-primary-never-yields](unregistered-old-primary-never-yields.md) | An old primary that was unregistered during an upgrade never yielded | fixed |
+| [unproven-candidate-stays-out](unproven-candidate-stays-out.md) | A rebooted voter that stood as another won stayed out for good | fixed |
