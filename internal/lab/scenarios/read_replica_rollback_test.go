@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 func rollBackUnderAReader(t *testing.T, restartsBefore, restartsAfter int, flags ...string) rolledBackVoter {
@@ -108,7 +110,11 @@ func TestRunningReadReplicasGiveNoWrongAnswerJustAfterAQuickRollback(t *testing.
 		s.must(disk.RollBack())
 	}
 	s.run(voters...)
-	s.put(voters[0], "saved", "after the rollback")
+	s.eventually("a write after the rollback", func() error {
+		s.acceptAnyLoss(voters[0])
+		_, err := s.tryPut(voters[0], &pb.PutRequest{Key: []byte("saved"), Value: []byte("after the rollback")})
+		return err
+	})
 	faults, began := make([]error, len(readers)), time.Now()
 	var reading sync.WaitGroup
 	for i, n := range readers {

@@ -52,14 +52,20 @@ func (s *stage) acceptLoss(voter *node) {
 	s.resume(voter)
 }
 
+// acceptAnyLoss is acceptLoss, if the voter has been shown one by now.
+func (s *stage) acceptAnyLoss(voter *node) {
+	s.t.Helper()
+	if page, _ := voter.Get(s.t.Context(), "/readyz"); strings.Contains(string(page), lossShown) {
+		s.resume(voter)
+	}
+}
+
 // firstAnswer reads at the reader until it answers, or has logged the excuse if there is one. It accepts the loss once the voter asks.
 func (r rolledBackVoter) firstAnswer(excuse string) (fault error) {
 	r.t.Helper()
 	r.eventually("an answer", func() error {
 		got, err := r.tryGet(r.reader, "saved", false)
-		if page, _ := r.voter.Get(r.t.Context(), "/readyz"); strings.Contains(string(page), lossShown) {
-			r.resume(r.voter)
-		}
+		r.acceptAnyLoss(r.voter)
 		switch {
 		case err == nil && got != "after the rollback":
 			fault = fmt.Errorf("a read gave %q after a later write was acknowledged", got)
