@@ -2,6 +2,7 @@ package leasing
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -12,6 +13,10 @@ import (
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 )
+
+// A batch queues behind earlier ones, so up to mostAhead of their keep-alives put off its going through a relay too.
+// That would only give a slow leader each of them twice.
+const mostAhead = 16384
 
 // Renewals takes batches of keep-alives to the log.
 type Renewals struct {
@@ -24,6 +29,7 @@ type Renewals struct {
 	lateness   lateness
 	member     bool
 	forecaster forecaster
+	underWay   atomic.Int64
 }
 
 func newRenewals(o Options, late lateness) *Renewals {
@@ -50,9 +56,11 @@ func (r *Renewals) commit(ctx context.Context, all []state.KeepAlive, due time.T
 	} else {
 		r.leader.KeepRelayOpen()
 	}
+	ahead := int(r.underWay.Add(int64(len(all)))) - len(all)
+	defer r.underWay.Add(-int64(len(all)))
 	command := state.KeepAlives(all)
 	return route.Ask(ctx, r.leader.Forwarder, route.Query[state.Result]{
-		Lane: r.leader.Renewals, Due: due, Work: lease.WorkOf(len(all)),
+		Lane: r.leader.Renewals, Due: due, Work: lease.WorkOf(min(ahead, mostAhead) + len(all)),
 		Here: func(ctx context.Context) (state.Result, error) {
 			result := r.migration.Renew(ctx, all, func() state.Result { return r.forecaster.renew(ctx, all) })
 			return result, result.Err

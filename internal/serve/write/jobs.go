@@ -96,9 +96,17 @@ func (p *Path) runJob(ctx context.Context, id uint64) {
 			// Without a rest, a replica that is a little slower than the leader falls ever further behind.
 			wait.Sleep(ctx, min(took/2, stepTime))
 		}
+		p.yieldToRenewals(ctx)
 		for trouble.Has(trouble.HeldJob) && ctx.Err() == nil && p.Job() == id {
 			wait.Sleep(ctx, stepPause)
 		}
+	}
+}
+
+// yieldToRenewals leaves the applier to keep-alives while they queue for it.
+func (p *Path) yieldToRenewals(ctx context.Context) {
+	for began := time.Now(); p.renewals.standing() && time.Since(began) < longestYield && ctx.Err() == nil; {
+		wait.Sleep(ctx, stepTime)
 	}
 }
 

@@ -52,8 +52,13 @@ func (p *Path) proposeOwn(ctx context.Context, rank rank, commands []state.Comma
 	return err
 }
 
-// Renew commits keep-alives, however many, in entries that are short. The result has a TTL for each.
-func (p *Path) Renew(ctx context.Context, all []state.KeepAlive) (result state.Result) {
+// Renew commits keep-alives, however many. The result has a TTL for each.
+func (p *Path) Renew(ctx context.Context, all []state.KeepAlive) state.Result {
+	return p.renewals.renew(ctx, all)
+}
+
+// renewNow is Renew for those whose turn has come. Its entries are short.
+func (p *Path) renewNow(ctx context.Context, all []state.KeepAlive) (result state.Result) {
 	var commands []state.Command
 	for some := range slices.Chunk(all, keepAlivesInEntry) {
 		commands = append(commands, state.KeepAlives(some))

@@ -100,11 +100,12 @@ type Path struct {
 	// cannot spend the share of small ones, nor those that wait for a job that of another lane.
 	accounts [lanes]struct{ small, large *memory.Account }
 	// heavy borrows from those for all the clients that other replicas find heavy. One of this replica's borrows for itself.
-	heavy  *memory.Account
-	line   line
-	window window
-	job    jobWatch
-	held   heldReplies
+	heavy    *memory.Account
+	line     line
+	renewals renewalLine
+	window   window
+	job      jobWatch
+	held     heldReplies
 	// unanswered counts the calls of Commit and Start, of the lane that waits for a job.
 	unanswered atomic.Int64
 	// owed counts the replies that are being held or sent.
@@ -204,6 +205,7 @@ func New(opts Options) *Path {
 	p.window.inJob, p.window.fits = p.job.running, opts.File.Fits
 	p.job.begun, p.held.byIndex = wait.NewSignal(), map[uint64]*heldReply{}
 	p.keeping, p.stopKeeping = context.WithCancel(context.Background())
+	p.renewals.commit, p.renewals.commitTime = p.renewNow, opts.CommitTime
 	p.batches = batch.New(opts.Spacing, p.run)
 	return p
 }

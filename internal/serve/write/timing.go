@@ -44,7 +44,12 @@ const (
 	shortJob = 50 * time.Millisecond
 	// stepPause follows a round of steps that failed.
 	stepPause = 20 * time.Millisecond
+	// longestYield is how long a round waits for keep-alives that queue. So a job ends, though they always do.
+	longestYield = 500 * time.Millisecond
 )
+
+// briskRenewal is the time between two keep-alives of a large fleet.
+const briskRenewal = 10 * time.Microsecond
 
 // Limit returns how long a command may take before its outcome counts as unknown.
 func Limit(electionTimeout time.Duration) time.Duration { return baseLimit + 2*electionTimeout }
