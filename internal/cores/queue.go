@@ -19,7 +19,11 @@ var (
 	epoch = time.Now()
 	// queueingSince counts from epoch. It is zero while no request waits.
 	queueingSince atomic.Int64
+	sending       atomic.Bool
 )
+
+// NoteSending takes whether the front end is busy with sending large replies, and not with requests.
+func NoteSending(is bool) { sending.Store(is) }
 
 // NoteQueue takes the time at which the front end began on the requests that it
 // is still working through, or the zero time once it is through.

@@ -150,8 +150,12 @@ func (r Rank) rest(waited time.Duration) (owed time.Duration, rested bool) {
 
 // GiveWay is for one goroutine that hands out clients' work. It lets every other
 // run that is ready, and then rests as upkeep would. It reports whether it found a
-// shortage that has outlasted its onset.
+// shortage that has outlasted its onset. It does not rest for large replies, which give way themselves.
 func GiveWay() (lasting bool) {
-	owed, _ := Upkeep.rest(yield())
+	waited := yield()
+	if sending.Load() {
+		return false
+	}
+	owed, _ := Upkeep.rest(waited)
 	return owed > 0
 }

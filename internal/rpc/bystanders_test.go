@@ -184,3 +184,34 @@ func TestAReplyTooLargeForThePoolArrivesWholeAndLeavesNoFile(t *testing.T) {
 	}
 	waittest.Until(t, "its file and memory to be freed", func() bool { return f.spills.bytes.Load() == 0 && pool.Used() == 0 })
 }
+
+func TestAReaderThatWaitsForTheServerIsNotTakenForStalled(t *testing.T) {
+	f := start(t, setup{})
+	slow := f.raw(noWindow)
+	slow.call(unaryPath, asking(256<<10))
+	waittest.Until(t, "the reply to be queued", func() bool { return f.Sent() > 0 })
+	slow.sync()
+	f.eachConn(func(c *conn) {
+		expect := func(when string, want bool) {
+			if c.stalled() != want {
+				t.Errorf("%s, it is taken for stalled: %v", when, !want)
+			}
+			c.tick(time.Now())
+		}
+		c.tick(time.Now())
+		expect("while it reads nothing", true)
+
+		held := c.streamBytes
+		c.streamBytes = 0
+		c.settle()
+		c.streamBytes = held
+		c.settle()
+		expect("after it has taken one piece and been given the next", false)
+
+		_ = slow.framer.WriteWindowUpdate(1, 1<<20) // the poller waits for the lock
+		waittest.Until(t, "the window to arrive", func() bool { return c.sock.fd.ready(c.awaited) })
+		expect("while the server has yet to read of its window", false)
+		c.turns = fairTurns
+		expect("after many turns in which it took nothing", true)
+	})
+}

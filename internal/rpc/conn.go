@@ -83,7 +83,8 @@ type conn struct {
 	headerBytes int  // the part of it that is metadata, which never moves
 	charged     int  // this connection's queues, as its account has them
 	moved       int  // message bytes in and out since the last sweep
-	wasCharged  bool // at the last sweep
+	turns       int  // since the last sweep
+	wasCharged  bool // ever since the last sweep
 }
 
 func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
@@ -136,6 +137,7 @@ func (c *conn) settle() {
 	if queued := c.queued(); queued != c.charged {
 		c.account.Add(int64(queued - c.charged))
 		c.charged = queued
+		c.wasCharged = c.wasCharged && c.inTransit()
 	}
 }
 
@@ -152,8 +154,16 @@ func (c *conn) affords(bytes int) bool {
 	return c.account.Affords(int64(c.queued() - c.charged + bytes))
 }
 
-// stalled reports whether the connection has sat on queued bytes for a whole sweep.
-func (c *conn) stalled() bool { return c.wasCharged && c.inTransit() && c.moved < minProgress }
+// fairTurns let a client move minProgress, even through the least of usual windows.
+const fairTurns = 8
+
+// stalled reports whether the connection has sat on queued bytes for a whole sweep, and it is not the server that owes it a turn.
+func (c *conn) stalled() bool {
+	return c.wasCharged && c.inTransit() && c.moved < minProgress && !c.overdue()
+}
+
+// overdue reports whether the connection is ready for a turn, and has had too few in this sweep to be judged by them.
+func (c *conn) overdue() bool { return c.turns < fairTurns && c.sock.fd.ready(c.awaited) }
 
 func (c *conn) inTransit() bool { return c.charged > c.headerBytes }
 
@@ -168,7 +178,7 @@ func (c *conn) holdsOversize() bool {
 
 // tick runs the connection's timers.
 func (c *conn) tick(now time.Time) {
-	c.idleFrames, c.moved, c.wasCharged = 0, 0, c.inTransit()
+	c.idleFrames, c.moved, c.turns, c.wasCharged = 0, 0, 0, c.inTransit()
 	switch {
 	case c.phase >= closing:
 		if now.Sub(c.phaseStart) > lingerTime {

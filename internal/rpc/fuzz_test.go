@@ -31,6 +31,7 @@ func (f *memoryFD) receive(p []byte) (int, error) {
 func (f *memoryFD) send(p []byte) (int, error) { return f.output.Write(p[:min(len(p), f.perSend)]) }
 func (f *memoryFD) await(uint32) error         { return nil }
 func (f *memoryFD) acknowledge()               {}
+func (f *memoryFD) ready(uint32) bool          { return false }
 func (f *memoryFD) favour()                    {}
 func (f *memoryFD) closeWrite()                {}
 func (f *memoryFD) close()                     {}

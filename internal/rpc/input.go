@@ -23,6 +23,8 @@ type pass struct {
 	wait     admit.Wait // of the calls that it finds
 	sawEager bool       // it has found a client that cannot afford pacing
 	calls    int        // that it has admitted
+	requests int        // frames of them that it has found, and new connections
+	unasked  int        // visits that have found neither
 	offered  int        // calls that inline handlers have been offered
 }
 
@@ -71,8 +73,14 @@ func (c *conn) takeTurn(p *parser) {
 		return
 	}
 	c.parser, c.inTurn = p, true
+	before := p.requests
+	if !c.greeted {
+		p.requests++
+	}
 	err := c.read()
-	c.inTurn = false
+	if c.inTurn = false; p.requests == before {
+		p.unasked++
+	}
 	if err != nil {
 		c.close()
 		return
@@ -227,6 +235,7 @@ func (c *conn) onData(f http2.FrameHeader, data []byte) error {
 	if len(data) > 0 && (s == nil || len(s.input) == 0) { // the start of a message
 		c.noteData(s)
 	}
+	c.parser.requests++
 	if c.owed += int(f.Length); c.owed >= connWindow/4 {
 		c.writeWindowUpdate(0, c.owed)
 		c.owed = 0

@@ -17,6 +17,8 @@ type descriptor interface {
 	send(p []byte) (int, error)
 	// await says which epoll events should bring the poller back.
 	await(events uint32) error
+	// ready reports whether any of those events has come.
+	ready(events uint32) bool
 	// favour asks that the next input be read ahead of other sockets'.
 	favour()
 	// acknowledge is for input that gets no reply.
@@ -133,6 +135,11 @@ func failure(errno syscall.Errno) error {
 
 func (f *polledFD) await(events uint32) error {
 	return epollControl(f.poller.sockets, unix.EPOLL_CTL_MOD, f.fd, events)
+}
+
+func (f *polledFD) ready(events uint32) bool {
+	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(f.fd), Events: int16(events)}}, 0) // poll and epoll number their events alike
+	return n > 0
 }
 
 func (f *polledFD) favour() {

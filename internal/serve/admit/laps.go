@@ -19,6 +19,17 @@ type Laps struct {
 	burst   time.Time // when it began; zero after a brisk lap
 	moved   time.Time // when a pass last began or ended
 	excused int       // laps, this one included, that may be a pause's
+	// Of this lap's visits, unasked found no request. The others found requests.
+	unasked, requests int
+}
+
+// A lap is one of sending if it has over unaskedPerRequest visits that find no request for each request that it finds.
+const unaskedPerRequest = 3
+
+// NoteVisits counts the requests of this pass, and its visits that found none: the socket had room for more of a reply, or news of its window.
+// A lap of such visits is no shortage that new calls should pay for, since refusing them all would not shorten it.
+func (l *Laps) NoteVisits(requests, unasked int) {
+	l.requests, l.unasked = l.requests+requests, l.unasked+unasked
 }
 
 // BeginPass returns the wait of the calls that a pass will find.
@@ -49,7 +60,9 @@ func (l *Laps) EndPass(now time.Time, visits, sockets int, more bool) (lap time.
 		return 0, false
 	}
 	lap, l.excused = now.Sub(l.began), max(l.excused-1, 0)
-	if l.slow++; lap <= slowLap {
+	sending := l.unasked > l.requests*unaskedPerRequest
+	cores.NoteSending(sending)
+	if l.slow++; lap <= slowLap || sending {
 		l.slow = 0
 	}
 	if lap <= briskLap {
@@ -57,7 +70,7 @@ func (l *Laps) EndPass(now time.Time, visits, sockets int, more bool) (lap time.
 	} else if l.burst.IsZero() {
 		l.burst = l.began
 	}
-	l.began, l.visits = time.Time{}, 0
+	l.began, l.visits, l.unasked, l.requests = time.Time{}, 0, 0, 0
 	cores.NoteQueue(l.queueingSince(now))
 	l.Throttle.Note(InSockets, lap, now)
 	return lap, true
@@ -68,7 +81,8 @@ func (l *Laps) Queueing() bool { return !l.burst.IsZero() }
 
 // Idle notes that no socket is ready, which a full pass cannot tell.
 func (l *Laps) Idle() {
-	l.began, l.visits, l.burst = time.Time{}, 0, time.Time{}
+	l.began, l.visits, l.unasked, l.requests, l.burst = time.Time{}, 0, 0, 0, time.Time{}
+	cores.NoteSending(false)
 	cores.NoteQueue(time.Time{})
 }
 

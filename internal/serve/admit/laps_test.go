@@ -99,3 +99,18 @@ func TestASuddenFloodIsRefusedWithinItsSecondLap(t *testing.T) {
 		l.Idle()
 	}
 }
+
+func TestLapsThatAreLongWithSendingRefuseNoCall(t *testing.T) {
+	for requests, want := range map[int]bool{3: false, 5000: true} {
+		l, now, refused := Laps{Throttle: new(Throttle)}, time.Now(), false
+		for range 100 {
+			refused = Call.Refuses(l.BeginPass(now)) || refused
+			l.NoteVisits(requests, 97)
+			now = now.Add(50 * time.Millisecond)
+			l.EndPass(now, 100, 1000, true)
+		}
+		if l.Idle(); refused != want {
+			t.Errorf("with %d requests in 100 visits, a call was refused: %v", requests, refused)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package read
 import (
 	"errors"
 	"os"
+	"runtime"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -75,4 +76,24 @@ func TestAValueOnTheDiskIsNotWaitedForAtOnce(t *testing.T) {
 	r.Drain()
 	storetest.Must(t, read.err)
 	storetest.Equal(t, "the value, the slow way", string(read.reply.Kvs[0].Value), "value")
+}
+
+func TestLookingForALargeValueInMemoryTakesNoRoomForIt(t *testing.T) {
+	const size, looks = 1 << 20, 100
+	d := filledDisk(t)
+	put(t, d, "large", make([]byte, size))
+	storetest.Must(t, d.Backend.Flush(t.Context()))
+	view := d.Backend.Pin()
+	defer view.Release()
+	var before, after runtime.MemStats
+	var reply state.KeyReply
+	runtime.ReadMemStats(&before)
+	for range looks {
+		if _, err := reply.Query(view.InMemory(), state.Server, &pb.RangeRequest{Key: []byte("large")}); err == nil {
+			t.Fatal("the value was read")
+		}
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > looks*size/2 {
+		t.Errorf("%d looks took %d MiB", looks, (after.TotalAlloc-before.TotalAlloc)>>20)
+	}
 }

@@ -125,6 +125,8 @@ type Reader struct {
 	// copying has an element for each large value that is being read.
 	copying   chan struct{}
 	coldReads coldReads
+	// yielding has one for each scan that is giving way.
+	yielding chan struct{}
 	// listers are the large lists that wait for a peer.
 	listers crowd
 	// rides counts the carriages that are under way.
@@ -148,6 +150,7 @@ func New(life context.Context, o Options) *Reader {
 		network: o.Network, upstream: o.Upstream, load: o.Load, readReplica: o.ReadReplica,
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
 		sharers:    workers.NewPool(),
+		yielding:   make(chan struct{}, max(cores.Most()/2, 1)),
 		listers:    make(crowd, crowdWidth),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/bits"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -82,6 +83,9 @@ func (r *Reader) Scan(ctx context.Context, request Scan, send func(state.Piece) 
 	}
 	defer s.leaveSource()
 	for !s.piece.Done {
+		if s.sent >= usualPiece {
+			r.giveWay()
+		}
 		if err := s.claimPiece(ctx); err != nil {
 			return err
 		}
@@ -89,7 +93,7 @@ func (r *Reader) Scan(ctx context.Context, request Scan, send func(state.Piece) 
 			return s.err
 		}
 		if len(s.piece.Keys) > 0 || s.piece.Done {
-			s.begun = true
+			s.begun, s.sent = true, s.sent+len(s.piece.Keys)
 			if err := send(s.piece); err != nil {
 				return err // and the keys may still be queued
 			}
@@ -100,12 +104,21 @@ func (r *Reader) Scan(ctx context.Context, request Scan, send func(state.Piece) 
 	return nil
 }
 
+// giveWay lets all else that is ready run first. A piece is too short to give way by itself, and a thousand
+// scans can have one to read at once. All but a few of those wait here, outside Go's run queue.
+func (r *Reader) giveWay() {
+	r.yielding <- struct{}{}
+	runtime.Gosched()
+	<-r.yielding
+}
+
 // A scan is the job of reading the next piece of a Scan.
 type scan struct {
 	Scan
 	reader *Reader
 	id     uint64
 	begun  bool // the client has had a piece
+	sent   int  // bytes
 	pinned bool // it has taken more than one piece, or will
 
 	// The last piece came from here, or else from helper, at index.

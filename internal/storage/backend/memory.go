@@ -47,10 +47,18 @@ func (r residentReader) Record(key []byte, w *Window) ([]byte, error) {
 // pageCache reads the parts of a file that the kernel holds in memory.
 type pageCache struct{ file *vfs.File }
 
+// Refusal implements [btree.ChoosyReader].
+func (pageCache) Refusal(size int) error {
+	if size >= bulkSize {
+		return errMayWait
+	}
+	return nil
+}
+
 // ReadAt implements [io.ReaderAt].
 func (c pageCache) ReadAt(p []byte, offset int64) (int, error) {
-	if len(p) >= bulkSize {
-		return 0, errMayWait
+	if err := c.Refusal(len(p)); err != nil {
+		return 0, err
 	}
 	switch filled, known := c.file.ReadCached(p, offset); {
 	case filled:
