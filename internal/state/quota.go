@@ -5,7 +5,6 @@ package state
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 	"sort"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -81,7 +80,7 @@ func (u *update) checkQuotas(put *pb.PutRequest, b branch) error {
 	if put != nil {
 		return judge.checkPut(put)
 	}
-	return judge.check(remainsOf(b))
+	return newBranchCheck(b).Advance(judge.r, judge.ledger, allParts)
 }
 
 // A quotaJudge holds writes to the quotas of one state.
@@ -90,7 +89,7 @@ type quotaJudge struct {
 	ledger *quota.Ledger
 }
 
-// checkPut is check for the usual write, and allocates nothing.
+// checkPut is a branchCheck for the usual write, and allocates nothing.
 func (j quotaJudge) checkPut(put *pb.PutRequest) error {
 	allowances := j.ledger.Allowances(put.Key)
 	if len(allowances) == 0 || put.IgnoreValue {
@@ -101,86 +100,6 @@ func (j quotaJudge) checkPut(put *pb.PutRequest) error {
 		err = j.ledger.Check(j.r, allowances[i], quota.Of(len(put.Key)+len(put.Value)).Minus(before))
 	}
 	return err
-}
-
-// remains are what a transaction's branch leaves behind.
-type remains struct {
-	puts    []*pb.PutRequest // the last of each key, unless that is then deleted
-	deleted schema.SpanSet
-}
-
-func remainsOf(b branch) *remains {
-	var (
-		ops  []*pb.RequestOp
-		keys [][]byte
-	)
-	_ = b.each(func(op *pb.RequestOp) error {
-		if ops = append(ops, op); op.GetRequestPut() != nil {
-			keys = append(keys, op.GetRequestPut().Key)
-		}
-		return nil
-	})
-	var (
-		left    remains
-		deleted []schema.Span
-	)
-	later := newCoverage(keys)
-	for _, op := range slices.Backward(ops) {
-		switch req := requestOf(op).(type) {
-		case *pb.PutRequest:
-			if later.claim(req.Key) {
-				left.puts = append(left.puts, req)
-			}
-		case *pb.DeleteRangeRequest:
-			s := schema.SpanOf(req.Key, req.RangeEnd)
-			deleted = append(deleted, s)
-			later.addSpan(s, 1)
-		}
-	}
-	left.deleted = schema.SetOf(deleted)
-	return &left
-}
-
-// check refuses a branch that, taken as a whole, would grow a prefix past its quota.
-func (j quotaJudge) check(left *remains) error {
-	var touched []quota.Allowance
-	growth := map[string]quota.Usage{}
-	for _, put := range left.puts {
-		allowances := j.ledger.Allowances(put.Key)
-		if len(allowances) == 0 {
-			continue
-		}
-		before, err := usageOf(j.r, put.Key)
-		if err != nil {
-			return err
-		}
-		by := quota.Of(len(put.Key) + len(put.Value))
-		if put.IgnoreValue {
-			by = before
-		}
-		if !left.deleted.Holds(put.Key) { // else it is among what is freed
-			by = by.Minus(before)
-		}
-		for _, a := range allowances {
-			sum, known := growth[string(a.Prefix)]
-			if growth[string(a.Prefix)] = sum.Plus(by); !known {
-				touched = append(touched, a)
-			}
-		}
-	}
-	for _, a := range touched {
-		err := j.ledger.Check(j.r, a, growth[string(a.Prefix)])
-		if isRefusal(err) {
-			var freed quota.Usage
-			if freed, err = j.usageWithin(left.deleted, a.Prefix); err == nil {
-				err = j.ledger.Check(j.r, a, growth[string(a.Prefix)].Minus(freed))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // usageWithin measures the keys of a set that have a prefix.

@@ -77,13 +77,15 @@ func (q *query) tryWrite(req proto.Message) error {
 	if err != nil {
 		return err
 	}
-	left, ledger := remainsOf(b), new(quota.Ledger)
-	for _, put := range left.puts {
-		if err := ledger.LoadFor(q.r, put.Key); err != nil {
-			return err
+	check, ledger := newBranchCheck(b), new(quota.Ledger)
+	for _, op := range check.writes {
+		if put := op.GetRequestPut(); put != nil {
+			if err := ledger.LoadFor(q.r, put.Key); err != nil {
+				return err
+			}
 		}
 	}
-	if err := (quotaJudge{hasty{counter}, ledger}).check(left); err != nil && !errors.Is(err, backend.ErrManyChanges) {
+	if err := check.Advance(hasty{counter}, ledger, allParts); err != nil && !errors.Is(err, backend.ErrManyChanges) {
 		return err
 	}
 	return schema.ErrUnknownRequest

@@ -27,7 +27,7 @@ func (u *update) write(req proto.Message, bounded bool, result *Result) (err err
 			err = u.checkCopies(o.branch)
 		}
 		if err == nil {
-			err = u.once(0, func() error { return u.checkQuotas(nil, o.branch) })
+			err = u.admitBranch(o.branch)
 		}
 		if err == nil {
 			err = u.eachLeft(o.branch, writesOf, u.countDeleted, u.txnOp)

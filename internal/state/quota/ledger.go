@@ -36,6 +36,9 @@ type Ledger struct {
 	tallyBytes int
 	found      []Allowance
 
+	paused    Progress
+	pausedJob uint64
+
 	// Leases counts each owner's leases. It is nil until a cap needs it.
 	Leases map[uint64]int64
 }
@@ -54,6 +57,27 @@ func (l *Ledger) End() { l.open = false }
 
 // Forget is for a command that changes keys or leases without telling the Ledger.
 func (l *Ledger) Forget() { *l = Ledger{} }
+
+// Progress is a long check of one write.
+type Progress interface {
+	// Advance goes on until so many parts are done in all, and returns any refusal.
+	Advance(r backend.Counter, l *Ledger, parts int) error
+}
+
+// Pause keeps a job's check for its next step.
+func (l *Ledger) Pause(job uint64, p Progress) { l.pausedJob, l.paused = job, p }
+
+// TakePaused returns that check once, or nil if it has been forgotten.
+func (l *Ledger) TakePaused(job uint64) (p Progress) {
+	if l.pausedJob == job {
+		p = l.paused
+	}
+	l.paused = nil
+	return p
+}
+
+// Any reports whether r has a quota.
+func Any(r backend.Reader) (bool, error) { return anyStored(r, []byte(quotaKeys)) }
 
 // LoadFor takes the place of Active in a Ledger that judges one write. It loads only the quotas that hold a key.
 func (l *Ledger) LoadFor(r backend.Reader, key []byte) error {
