@@ -48,3 +48,4 @@
 | [many-counts-in-a-write-lose-its-reply](many-counts-in-a-write-lose-its-reply.md) | A transaction of many puts and counts was applied, and its reply was lost | fixed |
 | [stop-leaves-writes-behind-a-job-in-doubt](stop-leaves-writes-behind-a-job-in-doubt.md) | A stop early in a very large write left the writes behind it in doubt | open in part |
 | [refused-file-leaves-the-applier-hanging](refused-file-leaves-the-applier-hanging.md) | At version 3, a refused file left the applier hanging | fixed |
+| [one-step-checks-all-quotas](one-step-checks-all-quotas.md) | One step held all of a job's puts to the quotas | fixed |

@@ -15,6 +15,6 @@ A bookmark is used only if the command, the task and the tallies in the file all
 
 **Not chosen.** Keeping the place in the file. That is a new format, and jobs of version 4 would still need the old way.
 
-**What is left.** Each step still reads and writes all tallies: 400,000 range deletions take 3.7 s. With a quota set, one step checks all puts, which took 0.8 s for 400,000 in no order. That needs a raised `--max-request-bytes`.
+**What is left.** Each step still reads and writes all tallies: 400,000 range deletions take 3.7 s. The check of quotas was [divided later](one-step-checks-all-quotas.md).
 
 **Tests.** `TestALateStepOfATransactionCostsAsMuchAsAnEarlyOne`, and `TestStepsEndAlikeWithABookmarkAndWithout` against the model.

@@ -67,4 +67,4 @@ Weighed, and not built:
 
 - Answer a repeat from the renewal that is under way. That may have applied before the repeat was sent, which breaks lease-1.
 - Hold repeats for one later round. Answers keep their order, so the fresh keep-alives behind them would wait two rounds.
-- Bound the keep-alives under way, and merge the duplicates that wait. It may double the margin, but the bound must not bind on slow disks, nor let one lost batch hold up the rest.
+- Bound the keep-alives under way, and merge the duplicates that wait. It may double the margin, but the bound must not bind on slow disks, nor let one lost batch hold up the rest. That was [built later](../shared-queues/repeats-tip-a-slow-leader.md), at the leader.

@@ -19,3 +19,5 @@
 | [outside-watch-ended-by-others-previous-values](outside-watch-ended-by-others-previous-values.md) | Another client's previous values ended a small watch at a partial replica | fixed |
 | [huge-revision-ends-an-outside-watch](huge-revision-ends-an-outside-watch.md) | A huge revision ended a watch outside a partial replica's prefixes | fixed |
 | [health-watchers-hold-up-writes](health-watchers-hold-up-writes.md) | Watchers of gRPC's health service held up writes | fixed |
+| [repeats-tip-a-slow-leader](repeats-tip-a-slow-leader.md) | Repeated keep-alives tipped a slow leader over | fixed |
+| [slow-lists-get-a-bystander-refused](slow-lists-get-a-bystander-refused.md) | Slow lists got a bystander refused, and a starved replica blamed its readers | fixed |
