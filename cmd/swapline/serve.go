@@ -64,5 +64,5 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 	if err := certificates.CheckDates(); err != nil { // a new one is loaded without a restart, and the other side may be working
 		logger.Warn(certs.DatesWarning, "error", err)
 	}
-	return s.Run(ctx)
+	return stopInTime(ctx, s.Run)
 }

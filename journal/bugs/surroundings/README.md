@@ -27,3 +27,4 @@
 | [hung-archive-disk](hung-archive-disk.md) | A hung archive disk kept its replica from starting | fixed |
 | [space-in-follow-prefix](space-in-follow-prefix.md) | A space after a comma made a partial replica hold the wrong prefix | fixed |
 | [orders-are-not-logged](orders-are-not-logged.md) | Drains, upgrades, promotions and cuts were not logged with their caller | fixed |
+| [stop-outlasts-30s](stop-outlasts-30s.md) | A stop took over 30 s on a very slow disk | fixed |
