@@ -92,6 +92,27 @@ func (m Mirrored) Encode() Command {
 	return b
 }
 
+// MirroredThrough returns the part of a [Mirrored] entry that ends with a revision, if the entry shows that and later ones, or else nil.
+func (c Command) MirroredThrough(revision int64) Command {
+	e, err := c.open()
+	if err != nil || e.kind != kindMirrorChanges {
+		return nil
+	}
+	from, versions, show, floor, err := decodeMirrored(e.body)
+	if err != nil || floor > 0 || revision < from.revision || revision >= show {
+		return nil
+	}
+	part := Mirrored{From: Position{from.revision, from.sub}, Show: revision}
+	for _, v := range versions {
+		if v.at.revision <= revision {
+			change := Change{new(mvccpb.KeyValue), v.at.sub}
+			v.describe(change.KeyValue)
+			part.Changes = append(part.Changes, change)
+		}
+	}
+	return part.Encode()
+}
+
 // mirroredCount returns how many changes the body of an entry claims, up to what it has room for.
 func mirroredCount(body []byte) int {
 	d := schema.Decoder{Rest: body}

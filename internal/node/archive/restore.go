@@ -180,6 +180,9 @@ func (p *replay) applyStretch(ctx context.Context, s stretch) error {
 		step = 1
 	}
 	for ; len(entries) > 0 && !p.done(); entries = entries[step:] {
+		if part := entries[0].Command.MirroredThrough(p.lastRevision); part != nil {
+			entries[0].Command, s.noted = part, false // the point is of the whole entry
+		}
 		applied := make(chan struct{})
 		p.applier.Enqueue(entries[:step], func([]state.Member) { close(applied) })
 		select {

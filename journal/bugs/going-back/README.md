@@ -24,3 +24,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [volume-snapshot-of-an-archive](volume-snapshot-of-an-archive.md) | A fresh snapshot of an archive's volume restored with no point | fixed |
 | [last-changes-had-no-point](last-changes-had-no-point.md) | No `--until` reached an archive's last changes of users | fixed |
 | [advice-drops-the-writes-since-the-cut](advice-drops-the-writes-since-the-cut.md) | The advice for a disk from before the cut dropped all later writes | fixed |
+| [archive-of-a-migration](archive-of-a-migration.md) | `--until REVISION` gave an earlier revision from before a cut | fixed |
