@@ -14,8 +14,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/lease"
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -40,6 +43,8 @@ type drainer struct {
 	front        *rpc.Server
 	asked        chan time.Duration
 	begun, moved atomic.Bool
+	// tried is set once a voter whose disk has hung would have been found unfit.
+	tried atomic.Bool
 }
 
 func newDrainer(s *server, front *rpc.Server, pages *http.ServeMux) *drainer {
@@ -82,6 +87,8 @@ func (d *drainer) state() DrainState {
 		return DrainState{Obstacle: d.replica.Duties().Vital()}
 	case !d.moved.Load():
 		return DrainState{Begun: true, Obstacle: "its clients are still moving"}
+	case !d.tried.Load():
+		return DrainState{Begun: true, Obstacle: "the other voters' disks are being tried"}
 	}
 	return DrainState{Begun: true, Obstacle: d.replica.Duties().Left()}
 }
@@ -92,6 +99,7 @@ func (d *drainer) run(ctx context.Context) {
 	case <-ctx.Done():
 	case over := <-d.asked:
 		d.log.Info("draining", "over", over)
+		go d.tryDisks()
 		d.replica.Census().SayFarewell(ctx)
 		d.stopping.Store(true)
 		d.replica.Shutdown().HandOver()
@@ -103,6 +111,15 @@ func (d *drainer) run(ctx context.Context) {
 		d.moved.Store(true)
 		d.log.Info("drained of clients")
 	}
+}
+
+// tryDisks gives the voters an entry to save, since a hung disk shows only when it has work. It renews a lease that cannot exist.
+func (d *drainer) tryDisks() {
+	if d.replica.Duties().Votes() {
+		_, _, _ = d.replica.Renewer().Await(lease.Caller{Patience: leastRenewalTime}, []state.KeepAlive{{}}) // whatever fails it is an obstacle too
+		time.Sleep(health.StallNotice)
+	}
+	d.tried.Store(true)
 }
 
 // checkNotLeaving fails /readyz, so that load balancers send nobody.

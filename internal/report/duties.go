@@ -22,6 +22,9 @@ type Duties struct {
 	Donor   *snapshot.Donor
 }
 
+// Votes reports whether this replica is a member, and so may be counted on for a majority.
+func (d Duties) Votes() bool { return !d.Store.Identity().ReadReplica }
+
 // Vital returns why the cluster would have no fit majority without this replica, or "".
 func (d Duties) Vital() string { return d.vitalBeside(d.Health.IsFit) }
 

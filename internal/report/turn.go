@@ -34,7 +34,7 @@ func (d Duties) TakeTurn(ctx context.Context) (obstacle string) {
 // Reports would not do, as they are up to a heartbeat old. They are all that an earlier release gives.
 func (d Duties) tryTurn(ctx context.Context) (obstacle string) {
 	withdraw, stays := d.Health.AnnounceDrain(), map[uint64]bool{}
-	if d.Store.Identity().ReadReplica {
+	if !d.Votes() {
 		return ""
 	}
 	for _, a := range d.Peers.AskOthers(ctx, peer.CallStays) {

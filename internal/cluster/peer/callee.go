@@ -116,7 +116,7 @@ func (c *callee) readRequests() error {
 			c.takePieces(m.id)
 			c.cancel(m.id)
 		case kindPing:
-			c.conn.notify(message{kind: kindPong, number: m.number})
+			c.conn.notify(message{kind: kindPong, number: m.number, body: m.body[:min(len(m.body), fullPacket)]})
 		default:
 			return fmt.Errorf("%w: kind %d from a caller", ErrBadFrame, m.kind)
 		}

@@ -9,7 +9,7 @@ import (
 // fullPacket is more than a jumbo frame holds.
 const fullPacket = 10 << 10
 
-// TakesCalls reports whether a peer answers a new connection's ping that fills a packet, as quickly as it must answer
+// TakesCalls reports whether a peer answers a new connection's ping that fills a packet each way, as quickly as it must answer
 // a call. The ping has a connection of its own, since nothing passes a packet that is lost for good.
 func (n *Network) TakesCalls(ctx context.Context, to Address) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.Stretch(to, silentProbes*probeGap, dialTrips+2))

@@ -160,3 +160,20 @@ func TestReadReplicaLeavesAnUpstreamThatGetsNoLargePackets(t *testing.T) {
 		s.putFullPackets(replica)
 	}
 }
+
+// Its feed has only small messages while nothing is written under its prefix.
+//
+// Promises: read-11.
+func TestPartialReplicaLeavesAnUpstreamWhoseLargePacketsAreLost(t *testing.T) {
+	s := start(t, 3)
+	replica, err := s.AddPartialReplica("held/")
+	s.must(err)
+	s.must(replica.WaitHealthy(s.within(patience)))
+	s.put(replica, "k", "small")
+	s.SetLinks([]*node{s.upstreamOf(replica)}, []*node{replica}, cluster.Link{LargestPacket: 1200})
+	s.putFullPackets(s.Node(0))
+	s.eventually("a read outside its prefix", func() error {
+		_, err := pb.NewKVClient(replica.Conn()).Range(s.within(requestTimeout), &pb.RangeRequest{Key: []byte("k")})
+		return err
+	})
+}

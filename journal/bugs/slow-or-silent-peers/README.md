@@ -32,3 +32,5 @@
 | [blocked-voter-hides-the-next-priority](blocked-voter-hides-the-next-priority.md) | A blocked voter kept the lead from the next priority too | fixed |
 | [blocked-zone-keeps-the-lead](blocked-zone-keeps-the-lead.md) | Two blocked voters of the preferred zone passed the lead back and forth | fixed |
 | [read-replica-keeps-a-blocked-upstream](read-replica-keeps-a-blocked-upstream.md) | A read replica kept an upstream that its larger writes could not reach | fixed |
+| [partial-replica-keeps-a-blocked-upstream](partial-replica-keeps-a-blocked-upstream.md) | A partial replica kept an upstream whose larger replies never arrived | fixed |
+| [drain-beside-an-idle-hung-disk](drain-beside-an-idle-hung-disk.md) | `drain` called a stop safe beside a disk that had hung while idle | fixed |
