@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 type authService struct {
@@ -41,9 +42,12 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	return reply, err
 }
 
+// A pinFunc returns a state that has every password, or nil if a peer must be asked.
+type pinFunc func(context.Context) (*backend.View, error)
+
 // checkPassword holds no view while it waits or hashes, and nothing of the gate's while it waits for other replicas.
-func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthenticateRequest) (reply *pb.AuthenticateResponse, err error) {
-	attempt, revision, err := s.beginLogin(ctx, login)
+func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthenticateRequest, pin pinFunc) (reply *pb.AuthenticateResponse, err error) {
+	attempt, revision, err := s.beginLogin(ctx, login, pin)
 	if errors.Is(err, errNoLookUps) {
 		err = s.gate.CheckBy(ctx, login.Name, func(ctx context.Context) (err error) {
 			reply, err = query[*pb.AuthenticateResponse](ctx, s.server, login, read.Linearizable)
@@ -63,9 +67,9 @@ func (s authService) checkPassword(ctx context.Context, login *pb.InternalAuthen
 var errNoLookUps = errors.New("the peer's release can only judge a whole login")
 
 // beginLogin looks a login up in the file, or through a peer if that is behind.
-func (s authService) beginLogin(ctx context.Context, login *pb.InternalAuthenticateRequest) (attempt auth.Attempt, revision int64, _ error) {
+func (s authService) beginLogin(ctx context.Context, login *pb.InternalAuthenticateRequest, pin pinFunc) (attempt auth.Attempt, revision int64, _ error) {
 	credential := s.credential(ctx)
-	view, err := s.reads.PinLinearizable(ctx)
+	view, err := pin(ctx)
 	if err != nil {
 		return attempt, 0, err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/migrate/etcd"
@@ -69,18 +70,22 @@ func (a *accountCopier) mayAuthenticate() bool {
 	return a.opts.Source.User != "" || a.hasAccounts() && (a.opts.Source.CertifiedUser != "" || etcd.Authenticates(a.record.Load().Rights))
 }
 
-// checkLogin has etcd judge a password, unless the mirror has all of etcd's. The result has a reply if etcd has accepted it.
+// checkLogin has etcd judge a password, unless the mirror has all of etcd's. A login with no name only asks whether it has.
+// The result has a reply if it has not, and an index at which the mirror has the passwords that it has now.
 func (a *accountCopier) checkLogin(ctx context.Context, login *pb.InternalAuthenticateRequest) state.Result {
-	if !a.Active() {
+	if a.catchUp(ctx) != nil {
+		return state.Result{Err: rpctypes.ErrGRPCNotLeader}
+	} else if !a.Active() {
 		return state.Result{Err: ErrOver}
 	}
 	var result state.Result
 	stamp, err := a.stamp(ctx)
 	if err == nil && a.record.Load().Passwords < stamp {
-		_, err = etcd.Call[etcd.Reply](ctx, a.etcd, &pb.AuthenticateRequest{Name: login.Name, Password: login.Password})
-		result.Reply = new(pb.AuthenticateResponse) // etcd's token stays here
+		if result.Reply = new(pb.AuthenticateResponse); login.Name != "" { // etcd's token stays here
+			_, err = etcd.Call[etcd.Reply](ctx, a.etcd, &pb.AuthenticateRequest{Name: login.Name, Password: login.Password})
+		}
 	}
-	if result.Err = outcome(err); !a.Active() {
+	if result.Index, result.Err = a.mark().Index, outcome(err); !a.Active() {
 		result.Err = ErrOver
 	}
 	return result

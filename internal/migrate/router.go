@@ -13,6 +13,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/leader"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -84,14 +85,37 @@ func (r *Router) Forward(ctx context.Context, c state.Credential, req proto.Mess
 	return result.Reply, !errors.Is(result.Err, ErrOver), result.Err
 }
 
-// CheckLogin returns why etcd refuses a password, and whether it was asked. It is not if the mirror has all of its passwords.
-// Only leaders of cluster version 5 know the question.
+// Passwords says how a login is to be judged.
+type Passwords struct {
+	// Lag is set if the mirror may lack a change of etcd's, so that etcd must judge first.
+	Lag bool
+	// Here is set if this replica's file has all that the mirror has. A login then needs no round, which would wait for etcd's keys too.
+	Here bool
+}
+
+// Passwords is zero if no etcd decides. Only leaders of cluster version 5 know the question.
+func (r *Router) Passwords(ctx context.Context) (Passwords, error) {
+	if !r.Active() || r.opts.Store.Version() < compat.Fifth {
+		return Passwords{}, nil
+	}
+	result := r.forward(ctx, state.Credential{}, new(pb.InternalAuthenticateRequest))
+	if errors.Is(result.Err, ErrOver) {
+		return Passwords{}, nil
+	} else if result.Err != nil {
+		return Passwords{}, result.Err
+	}
+	ctx, cancel := context.WithTimeout(ctx, passwordsLimit)
+	defer cancel()
+	return Passwords{Lag: result.Reply != nil, Here: result.Index > 0 && r.opts.Store.Applier.Await(ctx, result.Index) == nil}, nil
+}
+
+// CheckLogin returns why etcd refuses a password, and whether it was asked. It is for when [Passwords] lag.
 func (r *Router) CheckLogin(ctx context.Context, login *pb.InternalAuthenticateRequest) (accepted bool, _ error) {
 	result := r.forward(ctx, state.Credential{}, login)
 	if errors.Is(result.Err, ErrOver) {
 		return false, nil
 	}
-	return result.Reply != nil, result.Err
+	return result.Reply != nil && login.Name != "", result.Err
 }
 
 func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Message) (result state.Result) {

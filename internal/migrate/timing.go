@@ -79,4 +79,6 @@ const (
 const (
 	// keepUpLimit is how far behind etcd a voter may be, and still note the time of its revision.
 	keepUpLimit = 500 * time.Millisecond
+	// passwordsLimit is how long a login waits for its replica's file, before it goes the way of a read.
+	passwordsLimit = 100 * time.Millisecond
 )

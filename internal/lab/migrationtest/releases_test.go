@@ -103,3 +103,23 @@ func TestAMemberOfEtcd35ThatTheSettingsLeaveOutCannotLiftTheFence(t *testing.T) 
 		t.Errorf("a deletion past the fence gave %v", err)
 	}
 }
+
+// Promises: move-1.
+func TestAPermissionWithNoKeyGrantsNothingAsOnEtcd(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5.0"}})
+	old := m.client(m.etcd)
+	m.addUsers(old)
+	m.ok(m.client(m.etcd, "root", "r").RoleGrantPermission(m.ctx, "keys", "", "d", clientv3.PermissionType(clientv3.PermRead)))
+	m.followAsRoot()
+	requireDenied := func(c *cluster.Cluster) {
+		app := m.client(c, "app", "a")
+		if _, err := app.Get(m.ctx, "a"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("a read below the permission's end gave %v", err)
+		}
+		m.ok(app.Get(m.ctx, "k"))
+	}
+	requireDenied(m.etcd)
+	requireDenied(m.ours)
+	m.cut("--ignore-clients", "--user=root:r")
+	requireDenied(m.ours)
+}

@@ -88,14 +88,10 @@ func newMoveWithoutSnapshots(t *testing.T, size int) (_ *move, release func()) {
 func TestAPasswordThatIsChangedOnEtcdEndsAtOnceBeforeTheCut(t *testing.T) {
 	m, release := newMoveWithoutSnapshots(t, 3)
 	m.ok(m.client(m.etcd, "root", "r").UserChangePassword(m.ctx, "app", "new"))
-	logIn := func(n *cluster.Node, name, password string) error {
-		_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: name, Password: password})
-		return err
-	}
 	for _, n := range m.ours.Nodes() {
 		for password, want := range map[string]string{"a": "authentication failed", "new": "yet to be copied"} {
 			m.soon(func(context.Context) error {
-				err := logIn(n, "app", password)
+				err := m.logIn(n, "app", password)
 				if strings.Contains(fmt.Sprint(err), want) {
 					return nil
 				} else if status.Code(err) != codes.Unavailable {
@@ -104,10 +100,10 @@ func TestAPasswordThatIsChangedOnEtcdEndsAtOnceBeforeTheCut(t *testing.T) {
 				return err
 			})
 		}
-		m.soon(func(context.Context) error { return logIn(n, "leaver", "l") })
+		m.soon(func(context.Context) error { return m.logIn(n, "leaver", "l") })
 	}
 	release()
-	m.soon(func(context.Context) error { return logIn(m.ours.Node(0), "app", "new") })
+	m.soon(func(context.Context) error { return m.logIn(m.ours.Node(0), "app", "new") })
 }
 
 // Promises: move-2.
@@ -216,4 +212,37 @@ func TestARightThatIsRevokedOnEtcdReadsNoOldValueEither(t *testing.T) {
 		fault = errors.New("the user could still read")
 	}
 	knownbug.FailsAtTimes(t, fault)
+}
+
+// Go's client logs in again before it reopens its stream of keep-alives, and etcd goes on timing its leases.
+//
+// Promises: move-2, lease-3.
+func TestALoginAndItsKeepAliveDoNotWaitForTheCopyOfKeys(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m.addUsers(m.client(m.etcd))
+	m.follow(3, m.asRoot()...)
+	_, err := m.ours.AddReadReplica()
+	m.check(errors.Join(err, m.ours.WaitHealthy(m.ctx)))
+	root := m.client(m.etcd, "root", "r")
+	lease, err := m.client(m.ours, "app", "a").Grant(m.ctx, 600)
+	m.check(err)
+	m.ok(root.Put(m.ctx, strings.Repeat("k", 40_000), "stops the copy"))
+	for _, n := range m.ours.Nodes() {
+		m.soon(func(context.Context) error { return m.logIn(n, "app", "a") })
+		m.soon(func(context.Context) error {
+			if err := m.logIn(n, "app", "wrong"); !errors.Is(rpctypes.Error(err), rpctypes.ErrAuthFailed) {
+				return fmt.Errorf("a wrong password gave: %s", fmt.Sprint(err))
+			}
+			return nil
+		})
+	}
+	m.soon(func(ctx context.Context) error {
+		_, err := m.client(m.ours, "app", "a").KeepAliveOnce(ctx, lease.ID)
+		return err
+	})
+}
+
+func (m *move) logIn(n *cluster.Node, name, password string) error {
+	_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: name, Password: password})
+	return err
 }

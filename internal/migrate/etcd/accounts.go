@@ -154,7 +154,7 @@ func (c *Cluster) role(ctx context.Context, name string) (*authpb.Role, error) {
 		return &authpb.Role{Name: []byte(name)}, nil
 	}
 	reply, err := Call[*pb.AuthRoleGetResponse](ctx, c, &pb.AuthRoleGetRequest{Role: name})
-	return &authpb.Role{Name: []byte(name), KeyPermission: reply.Perm}, err
+	return auth.WithoutVoidPermissions(&authpb.Role{Name: []byte(name), KeyPermission: reply.Perm}), err
 }
 
 // getEach leaves out the users or roles that have been deleted since they were listed.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -176,7 +177,7 @@ func (f etcdFile) importInto(ctx context.Context, h *backend.Handle, digest []by
 	if err := each(f, "authUsers", func(_ []byte, u *authpb.User) error { return im.User(ctx, u) }); err != nil {
 		return err
 	}
-	if err := each(f, "authRoles", func(_ []byte, r *authpb.Role) error { return im.Role(ctx, r) }); err != nil {
+	if err := each(f, "authRoles", func(_ []byte, r *authpb.Role) error { return im.Role(ctx, auth.WithoutVoidPermissions(r)) }); err != nil {
 		return err
 	}
 	im.Auth(f.authEnabled(), f.number("auth", "authRevision"), digest)

@@ -75,6 +75,9 @@ func (s EtcdSnapshot) Accounts() (auth.Accounts, error) {
 	a := auth.Accounts{Enabled: s.file.authEnabled(), Revision: max(s.file.number("auth", "authRevision"), 1)}
 	err := cmp.Or(
 		each(s.file, "authUsers", func(_ []byte, u *authpb.User) error { a.Users = append(a.Users, u); return nil }),
-		each(s.file, "authRoles", func(_ []byte, r *authpb.Role) error { a.Roles = append(a.Roles, r); return nil }))
+		each(s.file, "authRoles", func(_ []byte, r *authpb.Role) error {
+			a.Roles = append(a.Roles, auth.WithoutVoidPermissions(r))
+			return nil
+		}))
 	return a, err
 }

@@ -30,6 +30,12 @@ func ImportRole(b *backend.Batch, role *authpb.Role) error {
 	return nil
 }
 
+// WithoutVoidPermissions drops those of one of etcd's roles that have no key. Early releases of 3.5 store such a one, which grants nothing there.
+func WithoutVoidPermissions(role *authpb.Role) *authpb.Role {
+	role.KeyPermission = slices.DeleteFunc(role.KeyPermission, func(p *authpb.Permission) bool { return len(p.Key) == 0 })
+	return role
+}
+
 // CheckImportedName returns why a user or role of that name cannot be imported.
 func CheckImportedName(name []byte) error {
 	if len(name) == 0 || len(name) > schema.MaxKeyBytes {

@@ -46,3 +46,5 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [overdue-keep-alive-costs-others-their-leases](overdue-keep-alive-costs-others-their-leases.md) | The keep-alive of an overdue lease cost other clients their leases | fixed |
 | [changing-role-stops-the-copy-of-rights](changing-role-stops-the-copy-of-rights.md) | A widely held role that kept changing stopped the copy of rights | fixed |
 | [write-on-its-way-passes-a-revocation](write-on-its-way-passes-a-revocation.md) | A write on its way to etcd passed a revocation made there | open in part |
+| [comparison-blocks-logins](comparison-blocks-logins.md) | A comparison of the keys blocked logins, and so cost every lease | fixed |
+| [permission-with-no-key](permission-with-no-key.md) | A permission with no key granted what etcd had denied | fixed |
