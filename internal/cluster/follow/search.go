@@ -32,6 +32,8 @@ type search struct {
 	// unhurried waits for each dial as long as the network does. That finds a
 	// distant replica, whose round trip is not known until it has been dialled.
 	unhurried bool
+	// blank names no cluster, so that any answers.
+	blank bool
 	// lastResort are read replicas to ask if nobody at the top of the tree can be reached.
 	lastResort []string
 
@@ -238,7 +240,11 @@ func (s *search) send(ctx context.Context, url string, req request) (*feed, erro
 		dialling, cancel = context.WithTimeout(ctx, s.network.Stretch(to, handshakeTimeout, askTrips))
 		defer cancel()
 	}
-	conn, err := s.network.Dial(dialling, to, peer.Feed)
+	dial := s.network.Dial
+	if s.blank {
+		dial = s.network.DialAsBlank
+	}
+	conn, err := dial(dialling, to, peer.Feed)
 	if err != nil {
 		return nil, err
 	}

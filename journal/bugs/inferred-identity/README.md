@@ -38,3 +38,4 @@
 | [wiped-minority-is-spared-during-an-upgrade](wiped-minority-is-spared-during-an-upgrade.md) | A wiped first voter that founded again during an upgrade was never contested | replaced |
 | [wiped-voter-joins-another-cluster](wiped-voter-joins-another-cluster.md) | An emptied voter healed into another store | fixed |
 | [wrong-address-contests-another-store](wrong-address-contests-another-store.md) | A wrong address in one store stopped another | open in part |
+| [blank-read-replica-keeps-to-a-gone-cluster](blank-read-replica-keeps-to-a-gone-cluster.md) | A read replica that never had a file kept to a cluster that was gone | fixed |
