@@ -27,6 +27,10 @@ A batch with only keep-alives, extensions of tokens and steps before a job's las
 **Wrong turns.** Marking every batch at once failed that test in 2 of 6 runs, against 0 of 6. The later runs suggest that this was chance.
 A `sync.Mutex` around the mark's sync stopped the simulator's clock. `TestFullDisk` waited in vain if the disk filled between a batch and its mark: 4 of 10 runs on full cores, against 0 of 40 before. It now lets that mark through, and passed 45 of 45.
 
+**A second try at every batch,** with the mark beside the next sync, lost leases again. Nine Go clients kept leases of 5 s, with no writes and syncs of 1.2 s, once each. They gave up 3 with it, and none without. With 850 ms both kept all.
+No other way exists. After one sync, a disk that lost the batch equals one whose power failed just before that sync, and disk-11 forbids giving that one up. So the mark must be a second sync ahead of the answer, and with the batch under way that is a keep-alive's third.
+The exception stays: such a batch holds no write, and the rule on proving a disk covers its loss.
+
 **Left.** `TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease` still lost a lease in 4 of 8 runs. A keep-alive is applied after the writes before it, so it cannot pass their mark.
 
 **Tests.** `TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside` (lab/crashtest), `TestAWriteWaitsForItsMarkAndAKeepAliveOnlyForThoseBeforeIt` (raftnode).
