@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -166,6 +167,9 @@ func (a *accountCopier) storePasswords(ctx context.Context, own roster, snapshot
 
 // replace commits what makes the mirror's users and roles equal to next. It needs a.mu.
 func (a *accountCopier) replace(ctx context.Context, own roster, next auth.Accounts) error {
+	if err := cmp.Or(checkNames(next.Users), checkNames(next.Roles)); err != nil {
+		return err
+	}
 	copied := a.record.Load().Passwords
 	maps.DeleteFunc(a.deleted, func(_ string, stamp uint64) bool { return stamp <= copied })
 	for _, part := range own.changesTo(next) {
@@ -245,6 +249,15 @@ func (r roster) changesTo(theirs auth.Accounts) []auth.Accounts {
 type named interface {
 	proto.Message
 	GetName() []byte
+}
+
+func checkNames[T named](all []T) error {
+	for _, one := range all {
+		if err := auth.CheckImportedName(one.GetName()); err != nil {
+			return fmt.Errorf("%w: delete it on etcd", err)
+		}
+	}
+	return nil
 }
 
 // differences returns those of theirs that own lacks or has otherwise, and the names that only own has.

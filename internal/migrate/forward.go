@@ -19,6 +19,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -91,6 +92,9 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 		if p.mayLockOut(request) {
 			return nil, errLockOut
 		}
+		if err := checkNewName(request); err != nil {
+			return nil, err
+		}
 		if err := p.awaitCertainty(ctx); err != nil {
 			return nil, unavailable(err)
 		}
@@ -160,6 +164,17 @@ func (p *proxy) mayLockOut(request proto.Message) bool {
 		return request.Name == cmp.Or(own, certified) && request.Role == "root"
 	}
 	return false
+}
+
+// checkNewName refuses a user or role that etcd would take, and the mirror could not.
+func checkNewName(request proto.Message) error {
+	user, _ := request.(*pb.AuthUserAddRequest)
+	role, _ := request.(*pb.AuthRoleAddRequest)
+	name := cmp.Or(user.GetName(), role.GetName())
+	if err := auth.CheckImportedName([]byte(name)); err != nil && name != "" {
+		return status.Error(codes.InvalidArgument, "swapline: "+err.Error())
+	}
+	return nil
 }
 
 // outcome turns the error of a call to etcd into etcd's answer, a refusal, or an unknown outcome.

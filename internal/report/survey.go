@@ -39,27 +39,26 @@ func (s *Surveyor) Members(ctx context.Context) status.Cluster {
 		if a.Err != nil && founding {
 			continue // the file lists the members of the cluster that is being replaced, and those are meant to be gone
 		}
-		var report status.Replica
-		if a.Err != nil || json.Unmarshal(a.Reply, &report) != nil {
-			report = status.Replica{ID: strconv.FormatUint(a.From.ID, 16), Name: a.From.Name, Role: status.Unreachable}
-		}
-		cluster.Add(report)
+		cluster.Add(reportIn(a))
 	}
 	cluster.Add(s.Own.report())
 	return cluster
 }
 
-// Standby asks each registered replica of the standby. One that does not answer from within this cluster has only its name.
+func reportIn(a *members.Answer) (report status.Replica) {
+	if a.Err != nil || json.Unmarshal(a.Reply, &report) != nil {
+		return status.Replica{ID: strconv.FormatUint(a.From.ID, 16), Name: a.From.Name, Role: status.Unreachable}
+	}
+	return report
+}
+
+// Standby asks each registered replica of the standby. One that does not answer from within this cluster counts as unreachable.
 func (s *Surveyor) Standby(ctx context.Context) (reports []status.Replica, _ error) {
 	view := s.Store.Backend.Pin()
 	regions, err := state.RegionsOf(view)
 	view.Release()
 	for _, a := range s.Peers.AskEach(ctx, regions.Standby.Replicas, peer.CallReport) {
-		var report status.Replica
-		if a.Err != nil || json.Unmarshal(a.Reply, &report) != nil {
-			report = status.Replica{Name: a.From.Name, Role: status.Unreachable}
-		}
-		reports = append(reports, report)
+		reports = append(reports, reportIn(a))
 	}
 	return reports, err
 }

@@ -30,3 +30,17 @@ A model-made reading of the second release's documents found 24 places where two
 | The leader sends the file, and scans hold mapped pages | The replica pulls it, and nothing is mapped | The first describes the problem, and the [architecture](../../docs/internals/swap.md) the design |
 | etcd's clients work unchanged | jetcd's lock and election clients fail | The README's limits name the absent services |
 | A read is refused with `Unavailable` | Under load it gets a code that is not retried | The architecture gives both, and why |
+
+## In the fourth release's documents
+
+| One said | Another said | Settled by |
+|---|---|---|
+| Every read is answered or refused within 500 ms | Full processors or links delay reads, and scans take longer | Known issues for the first two. The promise is for reads of one key, since a scan takes as long as its size needs |
+| No write is lost, and no answer is wrong | Reverted voters, lost disks, wrong clocks and Node's client can cause both | Each is a limit in the known issues, to which the README's promises now point |
+| etcd's clients work unchanged | Go's STM fails where etcd waits | [Code](../bugs/client-libraries/stm-fails-when-the-leader-pauses.md) |
+| A rolling restart fails no request | Scans and backups get 5 s at a stop | Both stand side by side in the manual. A replica cannot both wait for any reader and stop within 30 s |
+| Large reads fail no other client's requests | Reads of values over 120 KiB are refused when too many ask for them | Both hold: only the readers of large values are refused, and their clients repeat the read |
+| An abandoned lease ends | None expires during a hold | Both hold: a hold ends by itself. The limits of leases now name it |
+| No file has a token | An archive holds tokens | The manual was wrong. An archive has backups and log entries, and neither has had a token since cluster version 3 |
+| A replica heals without an operator | The cluster waits if most disks cannot be trusted | Both hold: healing needs a majority, as the README's limits say |
+| A watch without require-leader goes quiet at a cut-off replica | Go's is moved | The manual: only clients that are not recognised go quiet |

@@ -3,6 +3,7 @@
 package migrationtest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -91,4 +92,20 @@ func TestAValueThatNoEntryCanHoldStopsTheCopyWithItsReason(t *testing.T) {
 
 func (m *move) senderOfLargeWrites() *clientv3.Client {
 	return clustertest.Client(m.t, clientv3.Config{Endpoints: m.etcd.Endpoints(), MaxCallSendMsgSize: 80_000_000})
+}
+
+// etcd would take them, and no later change of its users could then be copied.
+func TestANameThatCannotBeCopiedIsNotPassedOn(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	m.follow(1)
+	ours, long := m.client(m.ours), strings.Repeat("n", 32_500)
+	_, role := ours.RoleAdd(m.ctx, long)
+	_, user := ours.UserAdd(m.ctx, long, "password")
+	for _, err := range []error{role, user} {
+		if !strings.Contains(fmt.Sprint(err), "a name of 32500 bytes") {
+			t.Errorf("adding it gave %.100v", err)
+		}
+	}
+	m.ok(m.client(m.etcd).RoleAdd(m.ctx, long+"n"))
+	m.soon(func(context.Context) error { return m.run(true, "a name of 32501 bytes", "status") })
 }

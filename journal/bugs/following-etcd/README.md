@@ -48,3 +48,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [write-on-its-way-passes-a-revocation](write-on-its-way-passes-a-revocation.md) | A write on its way to etcd passed a revocation made there | open in part |
 | [comparison-blocks-logins](comparison-blocks-logins.md) | A comparison of the keys blocked logins, and so cost every lease | fixed |
 | [permission-with-no-key](permission-with-no-key.md) | A permission with no key granted what etcd had denied | fixed |
+| [long-name-stops-all-writes](long-name-stops-all-writes.md) | A very long name of a user or role stopped all writes | fixed |
