@@ -19,3 +19,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [baseline](baseline.md) | The final code beside the baseline commit and etcd | replaced |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The full load, beside the second release | replaced |
 | [cost-of-the-fixes-since-f7ed10af](cost-of-the-fixes-since-f7ed10af.md) | The full load, beside the fourth release | current |
+| [reads-over-500-ms](reads-over-500-ms.md) | The single runs in which reads missed their limit | current |
