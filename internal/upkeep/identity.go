@@ -3,6 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
@@ -23,6 +24,8 @@ type Enrolment struct {
 	Name, URL string
 	// Commit takes a command to the leader.
 	Commit func(context.Context, state.Command) state.Result
+	// Running returns the peer URLs of the replicas that are in touch with the cluster.
+	Running func(context.Context) ([]string, error)
 }
 
 // Tend enrols the replica if it is not listed, or a third of its listing's life has passed.
@@ -36,9 +39,32 @@ func (e Enrolment) Tend(ctx context.Context) error {
 	if err != nil || time.Since(last) < state.ListingLife/3 {
 		return err
 	}
-	if err := e.Commit(ctx, state.Enrol(state.ReadReplica{Name: e.Name, URL: e.URL, Enrolled: time.Now()})).Err; err != nil {
+	date, err := e.date(ctx)
+	if err != nil || date.Sub(last) < state.ListingLife/3 {
+		return err
+	}
+	if err := e.Commit(ctx, state.Enrol(state.ReadReplica{Name: e.Name, URL: e.URL, Enrolled: date})).Err; err != nil {
 		return err
 	}
 	e.Logger.Info("enrolled in the store's list of read replicas")
 	return nil
+}
+
+// date returns the time, or else the latest that drops no running replica from the list. One of the two clocks is wrong then.
+func (e Enrolment) date(ctx context.Context) (time.Time, error) {
+	view := e.Store.Backend.Pin()
+	listed, err := state.ReadReplicas(view)
+	view.Release()
+	date := time.Now()
+	dropped := slices.DeleteFunc(listed, func(r state.ReadReplica) bool { return r.URL == e.URL || date.Sub(r.Enrolled) <= state.ListingLife })
+	if err != nil || len(dropped) == 0 {
+		return date, err
+	}
+	running, err := e.Running(ctx)
+	for _, r := range dropped {
+		if ends := r.Enrolled.Add(state.ListingLife); ends.Before(date) && slices.Contains(running, r.URL) {
+			date = ends
+		}
+	}
+	return date, err
 }
