@@ -65,6 +65,7 @@ type keepAliveStream struct {
 	asked           pump.Queue[*keepAlive]
 
 	answered bool
+	visit    lease.Visit
 	gone     map[int64]time.Time // by lease: when a TTL of 0 was sent, while keep-alives from before then may wait
 }
 
@@ -103,7 +104,11 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 			k.call.Account().Add(-charge)
 		}
 	})
-	return s.streams.park(k.call, k.receive, k.asked.Wait)
+	s.replica.Attendance().Enter(k.client)
+	return s.streams.park(k.call, k.receive, func() {
+		k.asked.Wait()
+		s.replica.Attendance().Leave(k.client, &k.visit)
+	})
 }
 
 // endOn ends the stream if there is an error. etcd's Go client picks the endpoint
@@ -314,6 +319,9 @@ func (k *keepAliveStream) send(answers []*keepAlive) error {
 // slack returns how long answers may wait to share a write. A stream's first is probably awaited by a call.
 func (k *keepAliveStream) slack(answers []*keepAlive) time.Duration {
 	first := !k.answered
+	if first {
+		k.replica.Attendance().Answered(&k.visit)
+	}
 	if k.answered = true; first || slices.ContainsFunc(answers, func(one *keepAlive) bool { return one.ttl <= shortTTL }) {
 		return 0
 	}

@@ -92,3 +92,6 @@ func (r *Replica) Duties() report.Duties {
 
 // Shutdown has the steps that come before Run's context ends.
 func (r *Replica) Shutdown() *Shutdown { return r.shutdown }
+
+// Attendance must be told of every keep-alive stream.
+func (r *Replica) Attendance() *lease.Attendance { return &r.leases.RollCall.Attendance }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/migrate"
@@ -106,6 +107,7 @@ func (r *Replica) wireLeases() {
 	r.leases = leasing.New(leasing.Options{
 		Store: r.store, Network: r.network, Routes: r.routes, Leader: r.leader, Peers: r.peers, Health: r.health, Verdict: r.monitor.Verdict,
 		Node: r.node, Reads: r.reads, Writes: r.writes, Log: r.log, Migration: r.migration, AutoHold: c.LeaseHold,
+		ReadReplicas:      func(ctx context.Context) []census.Card { return r.census.ReadReplicas(ctx) },
 		HeartbeatInterval: c.HeartbeatInterval, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger, Metrics: c.Metrics,
 	})
 }

@@ -123,7 +123,8 @@ func (t *Timers) pick(at time.Duration, least int, matches func(timer) bool) (co
 }
 
 // census counts the machines, and those of them that were silent at a time. It may count none if too few were.
-func (t *Timers) census(at time.Duration) (silent, all int) {
+// The quiet ones are not due, but have been unheard for as long as makes some other silent.
+func (t *Timers) census(at time.Duration) (silent, all int, quiet map[uint32]bool) {
 	type machine struct{ heard, patience time.Duration }
 	machines := map[uint32]machine{}
 	for _, one := range t.pick(at, leastSilent, func(one timer) bool { return one.overdue(at) }) {
@@ -133,12 +134,27 @@ func (t *Timers) census(at time.Duration) (silent, all int) {
 		}
 		machines[one.holder.client] = m
 	}
+	least, quiet := time.Duration(math.MaxInt64), map[uint32]bool{}
 	for _, m := range machines {
 		if at-m.heard > m.patience {
-			silent++
+			silent, least = silent+1, min(least, m.patience)
 		}
 	}
-	return silent, len(machines)
+	for client, m := range machines {
+		if unheard := at - m.heard; unheard > least && unheard <= m.patience {
+			quiet[client] = true
+		}
+	}
+	return silent, len(machines), quiet
+}
+
+// departures asks the replicas, unless it has just done so.
+func (t *Timers) departures(ctx context.Context) Departures {
+	if time.Since(t.askedAt) > rollCallRest {
+		t.departed = t.opts.Departures(ctx)
+		t.askedAt = time.Now()
+	}
+	return t.departed
 }
 
 // holdForOutage is for a leader that found leases due at a time. It reports whether they must be held instead.
@@ -147,7 +163,10 @@ func (t *Timers) holdForOutage(ctx context.Context, at time.Duration) (bool, err
 		return false, nil
 	}
 	last, _ := t.Hold()
-	silent, all := t.census(at)
+	silent, all, quiet := t.census(at)
+	if silent >= leastSilent && 2*silent <= all && 2*silent > all-len(quiet) && t.opts.Departures != nil { // the quiet ones decide
+		all -= t.departures(ctx).among(quiet)
+	}
 	if silent >= leastSilent && 2*silent > all {
 		return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, t.opts.AutoHold, silent, all))
 	}

@@ -58,6 +58,8 @@ type TimerOptions struct {
 	Stamp, Expire func(context.Context, []state.LeaseStamp) error
 	// ChangeHold does the same for a change of the hold.
 	ChangeHold func(context.Context, state.Command) error
+	// Departures, if set, asks every replica. It may wait.
+	Departures func(context.Context) Departures
 	// AutoHold is how long to hold the leases when most machines fall silent. Zero never does.
 	AutoHold time.Duration
 	Logger   *slog.Logger
@@ -66,12 +68,14 @@ type TimerOptions struct {
 
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
 type Timers struct {
-	opts    TimerOptions
-	wake    wait.Signal
-	late    wait.Signal // the timers may be well behind the leader's
-	expired prometheus.Counter
-	applier applierWatch
-	cutoff  *cutoff // nil unless leases are due; it belongs to Run
+	opts     TimerOptions
+	wake     wait.Signal
+	late     wait.Signal // the timers may be well behind the leader's
+	expired  prometheus.Counter
+	applier  applierWatch
+	cutoff   *cutoff // nil unless leases are due; it belongs to Run, as do the next two
+	departed Departures
+	askedAt  time.Time
 
 	mu      sync.Mutex
 	clock   clock

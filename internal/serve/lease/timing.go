@@ -59,3 +59,11 @@ const (
 	// cutoffPause is how often an applier that has yet to reach a cutoff is looked at.
 	cutoffPause = 5 * time.Millisecond
 )
+
+// For attendance.go.
+const (
+	// A client that keeps a stream for lastingStream after its first answer means to renew on it again.
+	lastingStream = time.Second
+	// rollCallRest is how long the replicas' answers serve, so that a silent one does not hold up every expiry.
+	rollCallRest = 2 * time.Second
+)

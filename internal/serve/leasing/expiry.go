@@ -35,7 +35,7 @@ type Expiry struct {
 	hugeLease sync.Once
 }
 
-func newExpiry(o Options, late lateness, holders *Holders) *Expiry {
+func newExpiry(o Options, late lateness, holders *Holders, roll *RollCall) *Expiry {
 	e := &Expiry{store: o.Store, network: o.Network, routes: o.Routes, leader: o.Leader, writes: o.Writes, electionTimeout: o.ElectionTimeout, logger: o.Logger}
 	e.Timers = lease.NewTimers(lease.TimerOptions{
 		Pin: o.Store.Backend.Pin, Slowdown: late.slowdown,
@@ -44,6 +44,7 @@ func newExpiry(o Options, late lateness, holders *Holders) *Expiry {
 		LateSomewhere: func() bool { return o.Health.Late(health.LateRenewals) != health.Nowhere },
 		Blindness:     blindBeats * o.HeartbeatInterval,
 		Progress:      func() (uint64, uint64) { return o.Store.Applier.Applied(), o.Node.Status().Committed },
+		Departures:    roll.take,
 		Stamp:         e.stamp, Expire: e.expire, ChangeHold: o.Writes.ProposeChore, AutoHold: o.AutoHold, Logger: o.Logger, Metrics: o.Metrics,
 	})
 	e.Timers.Rebuild()

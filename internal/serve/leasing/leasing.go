@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/leader"
 	"github.com/swapline/swapline/internal/cluster/members"
@@ -40,6 +41,8 @@ type Options struct {
 	// Log is the upstream of Writes.
 	Log       write.Upstream
 	Migration Migration
+	// ReadReplicas takes a census.
+	ReadReplicas func(context.Context) []census.Card
 
 	HeartbeatInterval, ElectionTimeout time.Duration
 	// AutoHold is for [lease.TimerOptions].
@@ -62,6 +65,7 @@ type Leases struct {
 	Renewals *Renewals
 	Holders  *Holders
 	TTLs     *TTLs
+	RollCall *RollCall
 	// Expiry is nil on a read replica.
 	Expiry *Expiry
 }
@@ -74,10 +78,11 @@ func New(o Options) Leases {
 	l := Leases{
 		Renewals: newRenewals(o, late),
 		Holders:  &Holders{store: o.Store, peers: o.Peers, member: o.Node != nil, lateness: late, came: wait.NewSignal()},
+		RollCall: &RollCall{peers: o.Peers, readReplicas: o.ReadReplicas},
 		TTLs:     &TTLs{store: o.Store, leader: o.Leader, reads: o.Reads, migration: o.Migration},
 	}
 	if o.Node != nil {
-		l.Expiry = newExpiry(o, late, l.Holders)
+		l.Expiry = newExpiry(o, late, l.Holders, l.RollCall)
 		l.TTLs.timers = l.Expiry.Timers
 	}
 	return l
