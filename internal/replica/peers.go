@@ -31,6 +31,7 @@ func (r *Replica) servePeers() {
 		peer.CallRenew:        forLeader(r.leases.Renewals.ServeIDs),
 		peer.CallTimeToLive:   forLeader(r.leases.TTLs.Serve),
 		peer.CallTimers:       r.leases.Expiry.LendTimers,
+		peer.CallDepartures:   r.leases.RollCall.Serve,
 		peer.CallHoldersQueue: r.leases.Holders.Serve,
 
 		peer.CallEtcd:      forLeader(once(r.migration.ServeForward)),
@@ -48,7 +49,7 @@ func (r *Replica) servePeers() {
 		peer.CallProofKeys:     r.proofs.Serve,
 		peer.CallExposure:      r.port.ServeExposure,
 	} {
-		if r.store.Partial() && method != peer.CallReport { // it must never pass for a replica with a whole file
+		if r.store.Partial() && method != peer.CallReport && method != peer.CallDepartures { // it must never pass for a replica with a whole file
 			continue
 		}
 		r.network.HandleCall(method, func(ctx context.Context, from peer.Identity, body []byte) ([]byte, error) {

@@ -135,6 +135,14 @@ func (r *Replica) wireReports() {
 	}}
 }
 
+func (r *Replica) runningURLs(ctx context.Context) (urls []string, _ error) {
+	cards, err := r.census.All(ctx)
+	for _, card := range cards {
+		urls = append(urls, card.PeerURLs...)
+	}
+	return urls, err
+}
+
 func (r *Replica) wireChores() {
 	c, self := r.config, r.forUpkeep()
 	r.Times.Store = r.store
@@ -158,7 +166,7 @@ func (r *Replica) wireChores() {
 		self.NameStore, upkeep.Loss{Replica: self, Commit: r.writes.Commit}.Tend, r.Times.Tend, (&upkeep.Turns{Replica: self}).Tend,
 	}
 	if c.readReplica && !r.store.Partial() { // the list is of disks that a store could be restored from
-		chores = append(chores, upkeep.Enrolment{Replica: self, Name: c.Name, URL: c.PeerURLs[0], Commit: r.writes.Commit}.Tend)
+		chores = append(chores, upkeep.Enrolment{Replica: self, Name: c.Name, URL: c.PeerURLs[0], Commit: r.writes.Commit, Running: r.runningURLs}.Tend)
 	}
 	r.housekeeper = &upkeep.Housekeeper{
 		Replica: self, Chores: chores, Audit: r.audit, Upgrade: r.upgrade.Upgrade, CaughtUp: r.reads.CaughtUp, Outdated: r.self.Outdated,

@@ -38,6 +38,7 @@ const (
 	CallBranch        Method = 140 // your card, and those of the read replicas below you
 	CallCensus        Method = 141 // the cards of all replicas
 	CallHoldersQueue  Method = 104 // end no lease: holders are waiting to log in here
+	CallDepartures    Method = 109 // whose keep-alive streams have ended? Earlier releases lack it
 	CallFate          Method = 121 // what became of this batch of writes? From cluster version 4
 	CallTimers        Method = 122 // what is left of each lease? From cluster version 4
 	CallOutside       Method = 173 // the events of these keys, for a partial replica

@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
 // leaveLongLeases has programs each renew a lease of an hour on a stream that lasts, and then hang up.
@@ -24,12 +26,14 @@ func (s *stage) leaveLongLeases(count int) {
 			if err != nil {
 				return err
 			}
-			stream, err := client.LeaseKeepAlive(ctx)
-			if err != nil {
+			err = cluster.Poll(s.within(patience), func() error { // a replica that stalls ends the stream
+				stream, err := client.LeaseKeepAlive(ctx)
+				if err == nil {
+					_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}) // Recv has the error
+					_, err = stream.Recv()
+				}
 				return err
-			}
-			_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}) // Recv has the error
-			_, err = stream.Recv()
+			})
 			time.Sleep(2 * time.Second)
 			return err
 		})

@@ -28,3 +28,4 @@
 | [hold-ended-without-machines-that-were-not-due](hold-ended-without-machines-that-were-not-due.md) | An automatic hold ended with much of the fleet still out | fixed |
 | [short-lease-has-no-margin-at-a-muted-endpoint](short-lease-has-no-margin-at-a-muted-endpoint.md) | With a password or at a read replica, a lease of 3 s barely outlives a muted endpoint | open |
 | [ended-leases-hid-live-machines](ended-leases-hid-live-machines.md) | Leases that ran out hid live machines from the automatic hold | fixed, with a gap left open |
+| [departed-programs-hid-an-outage](departed-programs-hid-an-outage.md) | Connections that had gone hid an outage from the automatic hold | open in part |

@@ -11,6 +11,6 @@
 **Fix.** Only a lease that moves to another connection is evidence.
 
 **Cost.** As in f7ed10af, a program that restarts and abandons a long lease counts twice until that lease is due, so a hold can fail to begin.
-The log is the same whether the old connection is closed or only quiet, so no rule that reads only the log gets both cases right. Not tried: replicas could report the connections that have closed.
+The log is the same whether the old connection is closed or only quiet, so no rule that reads only the log gets both cases right. The leader now [asks the replicas](departed-programs-hid-an-outage.md).
 
 **Tests.** `TestAThirdOfAFleetExpiresThoughTheRestHaveLetLeasesRunOut`. `TestAFleetThatHasAbandonedLongLeasesIsHeld` is expected to fail.

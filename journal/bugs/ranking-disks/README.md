@@ -42,3 +42,4 @@
 | [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranked forked disks by length after a compaction | open in part |
 | [survivor-passes-for-the-member-at-its-address](survivor-passes-for-the-member-at-its-address.md) | `accept` skips a member whose address a survivor has taken | open |
 | [removed-members-disk-waits-for-nobody](removed-members-disk-waits-for-nobody.md) | A removed member's disk does not wait for the only member left | open |
+| [wrong-clock-unlists-read-replicas](wrong-clock-unlists-read-replicas.md) | One read replica's wrong clock dropped the others from the list | fixed |
