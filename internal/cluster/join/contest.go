@@ -151,7 +151,7 @@ func (s *starter) HearContest(body []byte) error {
 		return err
 	}
 	if got.Claim != nil {
-		s.claims.hear(cmp.Or(got.Claim.URL, got.Claim.Replica), *got.Claim)
+		s.claims.hearCall(cmp.Or(got.Claim.URL, got.Claim.Replica), *got.Claim)
 		if !s.claims.called.Swap(true) {
 			s.logger.Info("a replica that is no founder has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
 		}

@@ -43,3 +43,4 @@
 | [survivor-passes-for-the-member-at-its-address](survivor-passes-for-the-member-at-its-address.md) | `accept` skips a member whose address a survivor has taken | open |
 | [removed-members-disk-waits-for-nobody](removed-members-disk-waits-for-nobody.md) | A removed member's disk does not wait for the only member left | open |
 | [wrong-clock-unlists-read-replicas](wrong-clock-unlists-read-replicas.md) | One read replica's wrong clock dropped the others from the list | fixed |
+| [shared-url-hides-a-claim](shared-url-hides-a-claim.md) | A read replica's claim hid that of another with its URL | fixed |
