@@ -49,3 +49,4 @@
 | [swap-costs-a-live-waiter-its-turn](swap-costs-a-live-waiter-its-turn.md) | A live waiter at a swapping replica lost its turn | fixed |
 | [upstreams-restart-forgets-a-spare](upstreams-restart-forgets-a-spare.md) | An upstream's restart made a stopped read replica no spare | fixed |
 | [rolling-restart-fails-stm-with-a-new-token](rolling-restart-fails-stm-with-a-new-token.md) | A rolling restart failed some calls of a Go client that had just logged in | fixed |
+| [etcdctl-watch-ends-when-one-link-is-cut](etcdctl-watch-ends-when-one-link-is-cut.md) | `etcdctl watch` ends when its replica loses the link to the leader | not a bug |

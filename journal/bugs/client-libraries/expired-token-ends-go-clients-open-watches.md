@@ -14,5 +14,6 @@
 
 - Refusing only the new watch would refuse every later watch of a client that has one.
 - Marking the tokens of Go's logins fails where logins share a session, or a program calls `Authenticate` itself.
+- Letting the moved watches resume with the ended token would open watches after a token's end.
 
 **Tests.** `TestNewWatchWithAnExpiredTokenFromTheGatewayLeavesOpenWatchesAlone`. `TestNewWatchWithAnExpiredTokenLeavesAGoClientsOpenWatchesAlone` is expected to fail.

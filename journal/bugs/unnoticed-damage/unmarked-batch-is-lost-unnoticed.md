@@ -32,5 +32,6 @@ No other way exists. After one sync, a disk that lost the batch equals one whose
 The exception stays: such a batch holds no write, and the rule on proving a disk covers its loss.
 
 **Left.** `TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease` still lost a lease in 4 of 8 runs. A keep-alive is applied after the writes before it, so it cannot pass their mark.
+By reasoning, giving writes batches of their own would not help: a keep-alive then waits for three batches. Not tried: the leader could put keep-alives first in each batch, and voters could acknowledge that part before the mark.
 
 **Tests.** `TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside` (lab/crashtest), `TestAWriteWaitsForItsMarkAndAKeepAliveOnlyForThoseBeforeIt` (raftnode).
