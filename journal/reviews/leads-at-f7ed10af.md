@@ -6,6 +6,7 @@ Model-run tests of the fourth release left guesses from reading, and things that
 
 ## Confirmed
 
+- [A slow watcher of early etcd 3.5 loses a deletion](../bugs/following-etcd/early-etcd-35-loses-a-deletion.md).
 - [A put that fills etcd may apply though it is refused](../bugs/following-etcd/write-that-fills-etcd-is-called-refused.md).
 - [A backup of a half-copied revision cannot be restored](../bugs/following-etcd/backup-of-half-a-revision.md).
 - [A value of 70 MiB stops the copy, and the status invites clients](../bugs/following-etcd/huge-value-stops-the-copy-without-a-reason.md).
@@ -48,6 +49,7 @@ Three messages were also corrected: a backup's refusal advised copying only the 
 | A change of a rate, or a swap, refills every bucket | A bucket holds one second's requests, and only root or a swap can cause that |
 | A keep-alive's header can be older than an acknowledged write | No promise covers it |
 | `--until TIME` gives an older state if the archiving replica was cut off | The manual says so, and the command prints the time that it reached |
+| Slow transfers pin pages until the donor's disk is full | A pin holds at most its own file's length, and a donor has few transfers |
 | Behind haproxy, a put applies twice when its replica is killed | The proxy or the client sends it again, as it does to etcd |
 
 ## Not tried
@@ -55,10 +57,8 @@ Three messages were also corrected: a backup's refusal advised copying only the 
 | Lead | Could be |
 |---|---|
 | A restore takes two archives of one cluster for one history, even across a rollback | A wrong answer |
-| A slow watcher of early etcd 3.5 loses the deletions at a compacted revision | A wrong answer until the cut, whose comparison finds it |
 | An emptied archiving replica gets a gap under a sole voter with `--fan-out 1`, or beside a large file | A gap, which is reported |
 | TimeToLive overstates by under 1 s just after a change of leader | A wrong answer |
-| Slow transfers pin pages until the donor's disk is full | An outage |
 | Before a cut, the replies of writes that etcd carries out are outside the memory budget | Memory |
 | A silent old voter holds a switch of regions for 30 s, where the manual says 10 s | Time |
 | `revert` gives a listing 10 s for each chunk | A failed command, past tens of millions of keys |

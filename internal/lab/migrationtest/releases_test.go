@@ -123,3 +123,33 @@ func TestAPermissionWithNoKeyGrantsNothingAsOnEtcd(t *testing.T) {
 	m.cut("--ignore-clients", "--user=root:r")
 	requireDenied(m.ours)
 }
+
+// etcd gives a watcher that it has found slow the later revisions from its history, where a compaction has taken the deletions of one.
+//
+// Promises: move-1.
+func TestASlowWatchOfAnEarlyEtcd35MissesNoDeletion(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5.12"}, Flags: []string{"--unsafe-no-fsync"}})
+	old := m.client(m.etcd)
+	m.ok(old.Put(m.ctx, "gone", ""))
+	m.follow(1)
+	ours := m.client(m.ours)
+	m.ok(ours.Put(m.ctx, "watched", ""))
+	m.ours.Node(0).Pause()
+	for slow := 0.0; slow == 0; {
+		m.ok(old.Put(m.ctx, "filler", strings.Repeat("x", 100_000)))
+		var err error
+		slow, err = m.etcd.Node(0).Metric(m.ctx, "etcd_debugging_mvcc_slow_watcher_total")
+		m.check(err)
+	}
+	last, err := old.Txn(m.ctx).Then(clientv3.OpDelete("gone"), clientv3.OpPut("kept", "")).Commit()
+	m.check(err)
+	m.ok(old.Compact(m.ctx, last.Header.Revision, clientv3.WithCompactPhysical()))
+	m.ours.Node(0).Resume()
+	m.eventually(func() error {
+		read, err := ours.Get(m.ctx, "gone")
+		if err == nil && read.Count > 0 {
+			t.Fatal("a key that etcd has deleted is still there")
+		}
+		return err
+	})
+}

@@ -88,7 +88,7 @@ func (f *feed) run(ctx context.Context, m *member) error {
 	}
 	for err == nil {
 		changes, ended := present.empty()
-		err = cmp.Or(f.deliver(changes), ended)
+		err = cmp.Or(f.deliver(ctx, m, changes), ended)
 	}
 	return cmp.Or(context.Cause(ctx), err)
 }
@@ -128,7 +128,7 @@ func (f *feed) awaitStall(ctx context.Context, m *member, sent *atomic.Int64) er
 }
 
 // deliver leaves out what has been taken already, and refuses a gap: each of etcd's revisions has a change.
-func (f *feed) deliver(changes []state.Change) error {
+func (f *feed) deliver(ctx context.Context, m *member, changes []state.Change) error {
 	for len(changes) > 0 && changes[0].ModRevision < f.next {
 		changes = changes[1:]
 	}
@@ -139,9 +139,13 @@ func (f *feed) deliver(changes []state.Change) error {
 		}
 		last = c.ModRevision
 	}
-	if f.next = last + 1; len(changes) == 0 {
+	if len(changes) == 0 {
 		return nil
 	}
+	if err := f.requireWhole(ctx, m); err != nil { // etcd serves a slow watcher of the present from its history too
+		return err
+	}
+	f.next = last + 1
 	return f.take(changes)
 }
 
@@ -161,11 +165,8 @@ func (f *feed) catchUp(ctx context.Context, m *member, last int64) error {
 	if err != nil {
 		return cmp.Or(context.Cause(pass), err)
 	}
-	if err := f.requireWhole(ctx, m); err != nil {
-		return err
-	}
 	f.slices = max(len(starts)*heldBytes/max(SizeOf(changes...), 1), 1)
-	return f.deliver(changes)
+	return f.deliver(ctx, m, changes)
 }
 
 // requireWhole fails if the next revision may have lost its deletions to a compaction, of which a watch would not tell.

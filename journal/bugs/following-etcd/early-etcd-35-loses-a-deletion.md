@@ -10,8 +10,8 @@
 
 **Fix.** The snapshot's compacted revision is never taken for whole. Before 3.5.21, each pass checks before and after that its first revision is past the floor. That release is a cautious bound, and not the first with etcd's fix.
 
-**What is left.** By the code, the same could befall the watcher of the present, if etcd finds it slow and compacts at just its next revision. That was not tried. The cut's comparison would find it.
+**The first fix left a hole.** etcd serves the watcher of the present from its history too, once it has found it slow. A test that paused the leader then kept a deleted key in 3 runs of 3. So every delivery is checked now.
 
-**Cost.** Two calls a pass for those releases, and a snapshot in that case.
+**Cost.** For those releases, one more read of etcd's before each batch of changes is copied, which adds a round trip to a write. A compaction that passes a change on its way costs a snapshot.
 
-**Tests.** `TestADeletionAtTheCompactedRevisionOfAnEarlyEtcd35IsCopied` (lab/migrationtest).
+**Tests.** `TestADeletionAtTheCompactedRevisionOfAnEarlyEtcd35IsCopied` and `TestASlowWatchOfAnEarlyEtcd35MissesNoDeletion` (lab/migrationtest).
