@@ -30,6 +30,9 @@ func Restore(ctx context.Context, dir, dataDir string, t Target, opts backup.Opt
 		if p.reading, err = read(dir, progress); err != nil {
 			return err
 		}
+		for _, f := range p.files {
+			opts.SeenRevision = max(opts.SeenRevision, f.end.Revision)
+		}
 		for {
 			if err := p.choose(ctx, t); err != nil {
 				return err

@@ -33,6 +33,8 @@ type Options struct {
 	BumpRevision uint64
 	// AheadOfClock lets the bump pass the time in microseconds, from which a later restore would start.
 	AheadOfClock bool
+	// SeenRevision is one that the store is known to have reached.
+	SeenRevision int64
 	// KeepRevision is for a file that has every write that a client has seen.
 	KeepRevision bool
 	// HoldLeases is for a copy that is served to be read, where no client renews a lease.
@@ -164,6 +166,10 @@ func (site Site) Restore(ctx context.Context, path string, opts Options) (mark b
 	lead := min(mark.Revision-time.Now().UnixMicro(), seed.Bump) // that the bump has given it
 	if seed.Ahead = opts.AheadOfClock && lead > 0; !seed.Ahead && lead > longestBumpWait.Microseconds() {
 		return mark, errBumpAhead
+	}
+	if now := time.Now().UnixMicro(); seed.Raise && mark.Revision < now && now < opts.SeenRevision { // so it would start at the clock
+		return mark, fmt.Errorf("the store has had revision %d, which is ahead of this clock, so revisions would repeat: "+
+			"correct the clock, or add --bump-revision=%[1]d --mark-compacted --ahead-of-clock", opts.SeenRevision)
 	}
 	if err := work.SaveIdentity(datadir.Identity{Seed: &seed}); err != nil {
 		return mark, err

@@ -12,6 +12,6 @@
 
 **Cost.** One fast clock holds up a restore until it is corrected.
 
-**Left.** If all clocks agree and no read replica answers, the founders' inputs are those of a first restore at that time, which must start there. A restore from an archive could still take a floor from its newest era, which was not tried.
+**Left.** If all clocks agree and no read replica answers, the founders' inputs are those of a first restore at that time, which must start there. A restore from an archive has one more input. It is now refused if it would start at the clock while any era has a later revision, and names the bump that passes that. `TestRestoreOfAnEarlierEraStartsAboveTheWholeArchive` (lab/scenarios) holds it. Before, that restore repeated revisions.
 
 **Tests.** `TestOneFoundersWrongClockRepeatsNoRevision` and `TestMostFoundersClocksAheadStartNoClusterInTheFuture` (lab/scenarios). Both used to expect a start while one clock was ahead.
