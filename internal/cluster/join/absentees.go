@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -42,23 +43,73 @@ func (s situation) named(words ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(s.disk.Seed.GiveUp, word) })
 }
 
-// leftOut names the members of an accepted disk's cluster that are no founders, and were not given up.
-func (s situation) leftOut() (missing []string) {
-	members := s.listed().Members
-	started := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Name == "" })
-	if !s.disk.Seed.Accepted || s.disk.Promoting() || len(started) == 1 { // nobody joins a sole member without its knowing
-		return nil
+// A roll has the members that an accepted disk lists, and whether each was given up.
+type roll []rolled
+
+type rolled struct {
+	Member  state.Member
+	GivenUp bool `json:",omitempty"`
+}
+
+func (s situation) roll() (all roll) {
+	members, shared := s.listed().Members, s.sharedNames()
+	sole, alone := soleOf(members)
+	if s.disk.Promoting() || alone && rollcall.Take([]state.Member{sole}, []rollcall.Answer{{Owner: s.owner(), Shows: rollcall.Heard}})[0].Settled() {
+		return nil // the order has had its own roll call, and nobody joins a sole member without its knowing
 	}
-	urls, shared := s.foundersURLs(), s.sharedNames()
 	for _, m := range members {
-		_, listed := s.founders()[m.Name]
-		givenUp := s.named(m.PeerURLs...) || s.named(m.Name) && shared[m.Name] == nil
-		if !listed && !peer.Overlap(m.PeerURLs, urls) && !givenUp {
-			missing = append(missing, cmp.Or(m.Name, strings.Join(m.PeerURLs, ","))) // it may have started since
+		all = append(all, rolled{m, s.named(m.PeerURLs...) || s.named(m.Name) && shared[m.Name] == nil})
+	}
+	return all
+}
+
+// soleOf returns the member that has started, if no other has.
+func soleOf(members []state.Member) (_ state.Member, alone bool) {
+	if started := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Name == "" }); len(started) == 1 {
+		return started[0], true
+	}
+	return state.Member{}, false
+}
+
+// missing names the members that these founders do not account for, and has the standing of each.
+func (r roll) missing(founders []rollcall.Answer) map[string]rollcall.Standing {
+	var members []state.Member
+	for _, entry := range r {
+		members = append(members, entry.Member)
+	}
+	missing := map[string]rollcall.Standing{}
+	for i, standing := range rollcall.Take(members, founders) {
+		if !standing.Settled() && !r[i].GivenUp {
+			missing[cmp.Or(members[i].Name, strings.Join(members[i].PeerURLs, ","))] = standing // it may have started since
 		}
 	}
-	slices.Sort(missing)
 	return missing
+}
+
+// leftOut names the members that are missing whatever disks the other founders have.
+func (s situation) leftOut() []string {
+	founders := []rollcall.Answer{{Owner: s.owner(), Shows: rollcall.Heard}}
+	for _, place := range asMembers(s.founders()) {
+		founders = append(founders, rollcall.Answer{Place: place, Shows: rollcall.Replaced})
+	}
+	return slices.Sorted(maps.Keys(s.roll().missing(founders)))
+}
+
+// owner returns the replica whose disk this founder has, or has set aside for a better one.
+// If the disk has no record of that, as when an earlier release accepted it, the settings must tell.
+func (s situation) owner() state.Member {
+	switch sole, alone := soleOf(s.file.members); {
+	case rollcall.Known(s.disk.Seed.Owner), s.disk.Seed.Contents.Index == 0:
+		return s.disk.Seed.Owner
+	case s.disk.Converted.Own:
+		return state.Member{PeerURLs: s.PeerURLs}
+	case alone:
+		return sole
+	}
+	if i := rollcall.PlaceOn(s.file.members, state.Member{Name: s.Name, PeerURLs: s.PeerURLs}); i >= 0 {
+		return s.file.members[i]
+	}
+	return state.Member{Name: s.Name}
 }
 
 // silent returns the read replicas that a disk which founds from data has yet to hear. It asks those that were
@@ -73,37 +124,36 @@ func (s situation) silent() (readers []state.ReadReplica) {
 		readers = slices.DeleteFunc(s.listed().ReadReplicas, func(r state.ReadReplica) bool { return isAmong(r.URL, founders) && isAmong(r.URL, converted) })
 	}
 	for _, url := range s.disk.Seed.WaitFor {
-		if !isAmong(url, founders) { // see awaitedFounders
+		if !isAmong(url, founders) { // see awaitedAtFounders
 			readers = append(readers, state.ReadReplica{URL: url})
 		}
 	}
 	for _, url := range slices.Sorted(maps.Keys(s.claims)) {
-		if !s.heard(url) && !slices.ContainsFunc(readers, func(r state.ReadReplica) bool { return r.URL == url }) {
+		if s.claims[url].Incomplete && !slices.ContainsFunc(readers, func(r state.ReadReplica) bool { return r.URL == url }) {
 			readers = append(readers, state.ReadReplica{Name: url, URL: url}) // it has called, and no disk has its name
 		}
 	}
-	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool { return s.heard(r.URL) })
+	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool { return s.standingAt(r.URL).Settled() })
 }
 
-// heard reports whether the replica at a URL has shown if it is ahead of this disk.
-func (s situation) heard(url string) bool {
+// standingAt returns that of the replica which had a URL, if that is no founder.
+func (s situation) standingAt(url string) rollcall.Standing {
 	c, claimed := s.claims[url]
-	return claimed && (!c.Incomplete || c.Last.Index > s.disk.Seed.Contents.Index)
-}
-
-// awaitedFounders names those that are at a URL in --wait-for, and so must show the disk that was there.
-func (s situation) awaitedFounders() []string {
-	return slices.DeleteFunc(names(s.founders()), func(name string) bool {
-		return !peer.Overlap(s.founders()[name], s.disk.Seed.WaitFor) && (name != s.Name || !peer.Overlap(s.PeerURLs, s.disk.Seed.WaitFor))
-	})
-}
-
-func (s situation) moved() bool {
-	renamed := !slices.ContainsFunc(s.file.members, func(m state.Member) bool { return m.Name == s.Name })
-	here := func(m state.Member) bool {
-		return (renamed || m.Name == s.Name) && peer.Overlap(m.PeerURLs, s.PeerURLs)
+	answer := rollcall.Answer{Place: state.Member{PeerURLs: []string{url}}, Owner: c.Owner, Shows: rollcall.Heard}
+	switch {
+	case !claimed:
+		return rollcall.Silent
+	case c.Incomplete && c.Last.Index <= s.disk.Seed.Contents.Index:
+		answer.Shows = rollcall.Unreadable
+	case c.Last.Index == 0:
+		answer.Shows = rollcall.Empty
 	}
-	return len(s.file.members) > 0 && !s.disk.Converted.Own && !slices.ContainsFunc(s.file.members, here)
+	return rollcall.Of(answer.Place.PeerURLs, answer)
+}
+
+// awaitedAtFounders returns the URLs in --wait-for that founders have, who must show the disks that were there.
+func (s situation) awaitedAtFounders() []string {
+	return slices.DeleteFunc(slices.Clone(s.disk.Seed.WaitFor), func(url string) bool { return !isAmong(url, s.foundersURLs()) })
 }
 
 // givesUp reports whether the operator has given up the replica that made a claim.
@@ -120,9 +170,16 @@ func isAmong(url string, urls []string) bool { return peer.Overlap([]string{url}
 // converted returns the peer URLs at which this disk knows that no read replica's disk is left.
 func (s situation) converted() []string {
 	if s.disk.Converted.Own {
-		return slices.Concat(s.disk.Converted.Fellows, s.PeerURLs)
+		return slices.Concat(s.disk.Converted.Fellows, s.formerURLs())
 	}
 	return s.disk.Converted.Fellows
+}
+
+func (s situation) formerURLs() []string {
+	if urls := s.disk.Seed.Owner.PeerURLs; len(urls) > 0 {
+		return urls
+	}
+	return s.PeerURLs
 }
 
 // awaitedUnlessNamed returns the silent read replicas that nothing but their names may give up. Those of --wait-for have no name.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -87,7 +86,8 @@ func TestBlankFounderIsNotTheReplicaInWaitFor(t *testing.T) {
 		"it has another's disk":    {both(accepted(9), awaiting("b")), both(accepted(8), func(s *situation) { s.file.members = asMembers(listOf("a", "x")) }), true},
 		"it has a fellow's URL":    {both(accepted(9), awaiting("b")), both(accepted(8), func(s *situation) { s.file.members[1].Name, s.file.members[2].Name = "c", "b" }), true},
 		"it has data":              {both(accepted(9), awaiting("b")), accepted(8), false},
-		"it has given way":         {both(accepted(9), awaiting("b")), both(acceptedEmpty, doubted), false},
+		"it has given way":         {both(accepted(9), awaiting("b")), both(acceptedEmpty, doubted, func(s *situation) { s.disk.Seed.Owner.PeerURLs = s.PeerURLs }), false},
+		"its file is damaged":      {both(accepted(9), awaiting("b")), both(acceptedEmpty, doubted), true},
 		"it is the best":           {both(accepted(9), awaiting("a")), both(acceptedEmpty, awaiting("a")), false},
 	} {
 		if got := decide(among(row.a, row.b, acceptedEmpty)); strings.Contains(fmt.Sprint(got.why), "--wait-for") != row.unheard {
@@ -149,16 +149,20 @@ func TestSurvivorAtAnotherMembersAddressWaitsForThatMember(t *testing.T) {
 	if err := foundsWithoutB(t, at("unused")); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Fails(t, foundsWithoutB(t, at("b")))
+	if err := foundsWithoutB(t, at("b")); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // Promises: restore-3.
 func TestRemovedMembersDiskWaitsForTheOnlyMemberLeft(t *testing.T) {
 	leaving := func(names ...string) trait {
-		return func(s *situation) { s.file.members = asMembers(listOf(names...)) }
+		return func(s *situation) { s.file.members, s.disk.Seed.Owner.ID = asMembers(listOf(names...)), 99 }
 	}
 	if err := foundsWithoutB(t, leaving("b", "c")); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Fails(t, foundsWithoutB(t, leaving("b")))
+	if err := foundsWithoutB(t, leaving("b")); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -6,8 +6,10 @@ package join
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -24,27 +26,58 @@ func (s NodeStatus) history() epoch.History {
 
 // requireNothingLost is the one judge of whether the founders may go on from the best of their disks.
 // It reports the absent first: what to do about a claim depends on what they have.
-func requireNothingLost(best NodeStatus, founders []NodeStatus, claims []Claim) error {
-	return cmp.Or(requireAllHeard(best, founders), requireClaimsMet(best, claims))
+func (s situation) requireNothingLost(best NodeStatus, founders []NodeStatus, claims []Claim) error {
+	return cmp.Or(s.requireAllHeard(best, founders), requireClaimsMet(best, claims))
 }
 
 // requireAllHeard refuses to found from the best of the accepted disks while a replica that may have more is missing.
-func requireAllHeard(best NodeStatus, founders []NodeStatus) error {
-	if len(best.LeftOut) > 0 {
-		return notYetf("the members %q may have writes that %q lacks, and its --initial-cluster does not list them. "+
-			"List each whose disk was accepted too. To go on without one, accept again with --give-up NAME%s", best.LeftOut, best.Name, best.ambiguity())
+func (s situation) requireAllHeard(best NodeStatus, founders []NodeStatus) error {
+	var answers []rollcall.Answer
+	for _, f := range founders {
+		answers = append(answers, f.answerAt(s.founders()[f.Name]))
 	}
-	for _, s := range founders {
-		if s.Unheard > 0 {
+	if err := best.requireMembers(answers); err != nil {
+		return err
+	}
+	for _, f := range founders {
+		if f.Unheard > 0 {
 			return notYetf("%q has not heard from %d of the read replicas, such as %s, and they may have writes that every founder lacks. "+
-				"Start them, or accept again with --give-up NAME or --give-up-read-replicas, and without them in --wait-for%s", s.Name, s.Unheard, s.FirstUnheard, s.ambiguity())
+				"Start them, or accept again with --give-up NAME or --give-up-read-replicas, and without them in --wait-for%s", f.Name, f.Unheard, f.FirstUnheard, f.ambiguity())
 		}
-		for _, f := range founders {
-			if slices.Contains(s.AwaitedFounders, f.Name) && (f.Moved || !f.hasData() && !f.HasDoubted) { // one that has given way has set its disk aside
-				return notYetf("%q was accepted with a --wait-for that has the peer URL of %q, whose disk is empty or from another address: "+
-					"start the disk that you meant at that URL, or accept again without it", s.Name, f.Name)
+		for _, url := range f.Awaited {
+			if standing := rollcall.Of([]string{url}, answers...); standing != rollcall.Heard {
+				return notYetf("%q was accepted with a --wait-for of the replica at %s, which %v: "+
+					"start the disk that you meant at that URL, or accept again without it", f.Name, url, standing)
 			}
 		}
+	}
+	return nil
+}
+
+// answerAt returns what a founder with these peer URLs has shown.
+func (s NodeStatus) answerAt(urls []string) rollcall.Answer {
+	answer := rollcall.Answer{Place: state.Member{Name: s.Name, PeerURLs: urls}, Owner: s.Owner, Shows: rollcall.Empty, Accepted: s.Accepted || s.HasDoubted || s.hasData()}
+	if s.hasData() || rollcall.Known(s.Owner) { // one that has given way was heard before it did
+		answer.Shows = rollcall.Heard
+	}
+	return answer
+}
+
+// requireMembers refuses to found from this disk unless the founders account for each member that it lists.
+func (s NodeStatus) requireMembers(founders []rollcall.Answer) error {
+	missing, leftOut := s.Roll.missing(founders), s.LeftOut
+	if s.Roll != nil {
+		leftOut = slices.Sorted(maps.Keys(missing))
+	}
+	for _, name := range leftOut {
+		if standing := missing[name]; standing != rollcall.Silent {
+			return notYetf("the member %q may have writes that %q lacks, and %v. Accept its own disk, and start it on that. "+
+				"To go on without it, accept an empty directory for it, or accept again with --give-up NAME%s", name, s.Name, standing, s.ambiguity())
+		}
+	}
+	if len(leftOut) > 0 {
+		return notYetf("the members %q may have writes that %q lacks, and its --initial-cluster does not list them. "+
+			"List each whose disk was accepted too. To go on without one, accept again with --give-up NAME%s", leftOut, s.Name, s.ambiguity())
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func (s *starter) announce(ctx context.Context) {
 	if !own.TakesClaims {
 		return
 	}
-	claim := Claim{Revision: own.Revision, Replica: s.title(), Member: s.Name, URL: s.PeerURLs[0], Store: own.Store, Cluster: own.Origin, History: own.History}
+	claim := Claim{Revision: own.Revision, Replica: s.title(), Member: s.Name, URL: s.PeerURLs[0], Store: own.Store, Cluster: own.Origin, History: own.History, Owner: own.Owner}
 	claim.Last.Index, claim.Last.Term, claim.Milestone = own.Contents.Index, own.Contents.Term, own.Milestone
 	for urls := s.othersURLs(now.founders(), now.file.members); ; {
 		notices := map[string]contest{}

@@ -38,6 +38,8 @@ type Claim struct {
 	Incomplete bool `json:",omitempty"`
 	// Member is its name, if it is an accepted member and no read replica.
 	Member string `json:",omitempty"`
+	// Owner is the replica that last wrote its disk, if the disk says.
+	Owner state.Member `json:",omitzero"`
 	// Listing is there only in the answer to a request for it.
 	Listing listing `json:",omitzero"`
 

@@ -62,7 +62,7 @@ func (s situation) agree(self NodeStatus) (founders []NodeStatus, best NodeStatu
 			claims = append(claims, *f.Claim)
 		}
 	}
-	return founders, best, requireNothingLost(best, founders, claims)
+	return founders, best, s.requireNothingLost(best, founders, claims)
 }
 
 // storeOf returns the first store ID that a founder has.

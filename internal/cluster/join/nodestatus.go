@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
@@ -71,15 +72,17 @@ type NodeStatus struct {
 	Stated bool          `json:",omitempty"`
 	// Init is set on the disk that [Init] has prepared. AwaitsInit is set by an empty disk that founds only with such a one.
 	Init, AwaitsInit bool `json:",omitempty"`
-	// LeftOut names the members that an accepted disk would go on without, unbidden.
+	// Owner is the replica whose disk a founder has. The fourth release does not say.
+	Owner state.Member `json:",omitzero"`
+	// Roll has the members that the founders must account for, if they go on from this disk.
+	Roll roll `json:",omitempty"`
+	// LeftOut names those that its settings leave out, unbidden. The fourth release has only this.
 	LeftOut []string `json:",omitempty"`
 	// Unheard counts the read replicas that an accepted disk waits for, and FirstUnheard names one.
 	Unheard      int    `json:",omitempty"`
 	FirstUnheard string `json:",omitempty"`
-	// AwaitedFounders names those that are at a URL in its --wait-for.
-	AwaitedFounders []string `json:",omitempty"`
-	// Moved is set by a disk whose member had none of its present peer URLs, and was no read replica's.
-	Moved bool `json:",omitempty"`
+	// Awaited has the URLs in its --wait-for at which founders run.
+	Awaited []string `json:",omitempty"`
 	// Converted has the peer URLs of the read replicas whose disks it knows to have become founders'.
 	Converted []string `json:",omitempty"`
 	// SharedNames has the names that it was told to give up and that several replicas have, with their peer URLs.
@@ -122,7 +125,7 @@ func (s situation) nodeStatus() NodeStatus {
 		return own
 	}
 	seed := s.disk.Seed
-	own.Converted = s.converted()
+	own.Converted, own.Owner = s.converted(), s.owner()
 	own.Contents, own.Raise, own.Accepted, own.Origin, own.Revision = seed.Contents, seed.Raise, seed.Accepted, s.file.cluster, s.file.revision
 	if !own.Accepted {
 		return own
@@ -133,7 +136,7 @@ func (s situation) nodeStatus() NodeStatus {
 	}
 	own.History, own.Disputed, own.LeftOut = s.disk.Accepted, s.disk.Dispute != nil, s.leftOut()
 	own.SharedNames, own.TakesClaims = s.sharedNames(), own.hasData() && !s.disk.Promoting()
-	own.AwaitedFounders, own.Moved = s.awaitedFounders(), s.moved()
+	own.Awaited, own.Roll = s.awaitedAtFounders(), s.roll()
 	if claims := s.claimsOnFile(); len(claims) > 0 {
 		own.Claim = &claims[len(claims)-1]
 	}
@@ -144,8 +147,8 @@ func (s situation) nodeStatus() NodeStatus {
 		} else if isAmong(unheard[0].URL, s.foundersURLs()) {
 			own.FirstUnheard += ", whose disk the founder at that address has not shown"
 		}
-		if s.claims[unheard[0].URL].Incomplete {
-			own.FirstUnheard += ", which answers that its disk cannot be read to its end"
+		if standing := s.standingAt(unheard[0].URL); standing != rollcall.Silent {
+			own.FirstUnheard += ", which " + standing.String()
 		}
 	}
 	return own

@@ -76,7 +76,8 @@ func (o *Outpost) askVoters(ctx context.Context) []answer {
 	return o.survey(ctx, o.othersURLs(nil, o.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
 }
 
-// meet notes the store's token, and that the cluster was alive. An added member needs no token, so it may ask several.
+// meet notes the store's token, that the cluster was alive, and at which address the disk follows it.
+// An added member needs no token, so it may ask several.
 func (o *Outpost) meet(ctx context.Context) (met bool) {
 	meeting := datadir.Meeting{At: time.Now(), Token: o.store.Identity().Met.Token}
 	for _, url := range o.othersURLs(nil, o.voters()) {
@@ -89,7 +90,15 @@ func (o *Outpost) meet(ctx context.Context) (met bool) {
 			break
 		}
 	}
-	return met && o.store.UpdateIdentity(func(id *datadir.Identity) { id.Met = meeting }) == nil
+	holder := datadir.HolderAt(o.Name, o.PeerURLs)
+	if !met && o.store.Identity().Holder == holder {
+		return false
+	}
+	return o.store.UpdateIdentity(func(id *datadir.Identity) {
+		if id.Holder = holder; met {
+			id.Met = meeting
+		}
+	}) == nil && met
 }
 
 // object tells the voters' namesakes that the store has data, if they are empty and have at least half of the places.
@@ -168,6 +177,7 @@ func (o *Outpost) ownClaim() Claim {
 	if mark.Index == 0 {
 		return o.claimSetAside(own)
 	}
+	own.Owner = o.store.Identity().Owner()
 	return own.of(o.store.History(), mark)
 }
 
@@ -180,7 +190,8 @@ func (o *Outpost) claimSetAside(blank Claim) Claim {
 	}
 	cluster, history, _ := disk.History() // as far as it can be read
 	_, mark, _ := disk.Origin()
-	blank.Cluster, blank.Incomplete = cluster, !disk.EndsAt(history.Last)
+	id, _ := disk.Identity()
+	blank.Cluster, blank.Incomplete, blank.Owner = cluster, !disk.EndsAt(history.Last), id.Owner()
 	return blank.of(history, mark)
 }
 

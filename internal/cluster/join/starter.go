@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -157,7 +156,7 @@ func (s *starter) Obstacle() error {
 // drawOwnID gives a disk with no cluster a new ID, unless it drew its own under this
 // name and address. Every machine from one image has the ID of the image's first start.
 func (s *starter) drawOwnID() error {
-	holder := s.Name + "=" + strings.Join(s.PeerURLs, ",")
+	holder := datadir.HolderAt(s.Name, s.PeerURLs)
 	if id := s.store.Identity(); id.Cluster != 0 || id.Holder == holder {
 		return nil
 	}
@@ -200,7 +199,9 @@ func (s *starter) carryOut(ctx context.Context, d decision, now situation) error
 			*id = datadir.Identity{Member: id.Member, Cluster: d.cluster, Members: d.members[0].Members, ReadReplica: true}
 		}), ErrNewRole)
 	case stepYield:
-		return &store.Doubt{Reason: d.why.Error(), Successor: new(seed.Blank(now.disk))}
+		successor := seed.Blank(now.disk)
+		successor.Seed.Owner = now.owner()
+		return &store.Doubt{Reason: d.why.Error(), Successor: &successor}
 	case stepStrand:
 		if s.stranded.Store(true); len(now.answers) > 0 {
 			wait.Sleep(ctx, farewellSurveys*s.callTimeout(now.answers[0].url))

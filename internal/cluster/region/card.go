@@ -35,10 +35,12 @@ type card struct {
 	Applied  uint64
 	Revision int64
 
-	// These two answer only tryDiskFirst, and the fourth release sets neither. Empty is set if no disk in
+	// These three answer only tryDiskFirst, and the fourth release sets neither. Empty is set if no disk in
 	// the directory has data. SetAside is the last index on a disk of this Cluster that was set aside.
 	Empty    bool
 	SetAside uint64
+	// OwnerURLs are those at which a read replica's disk last followed its cluster.
+	OwnerURLs []string
 	// Inherited answers only tellInheritance, and the fourth release does not set it. It is the encoded history that the Cluster was founded from.
 	Inherited []byte
 }
@@ -78,6 +80,9 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 	if canvassed && !own.Promoting {
 		last, mayHaveData := a.Store.Dir.SetAsideReach(own.Cluster)
 		own.Empty, own.SetAside = own.Applied == 0 && !mayHaveData, last
+		if own.ReadReplica {
+			own.OwnerURLs = a.Store.Identity().Owner().PeerURLs
+		}
 	}
 	if string(body) == tellInheritance {
 		own.Inherited = a.inheritance()

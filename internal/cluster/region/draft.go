@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -14,7 +15,7 @@ import (
 // A draft is all that decides who takes part in a forced promotion.
 //
 // Any replica that is left out may be ahead, so neither a time-out nor a repeated order leaves one out.
-// An order goes only without those that the operator names, and those that answer that they have no data.
+// An order goes only without those that the operator names.
 type draft struct {
 	// next is the new cluster's record.
 	next state.Regions
@@ -26,16 +27,15 @@ type draft struct {
 func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 	order = seed.Promotion{Regions: d.next, Founders: map[string][]string{}, Vetted: true}
 	var doubt string
-	for i, m := range d.next.Primary.Replicas {
-		r, named := d.replies[i], slices.Contains(d.giveUp, m.Name)
-		if named || !d.mayFound(r.card) {
-			if loss.Absent = append(loss.Absent, m.Name); !named {
-				doubt = cmp.Or(doubt, d.whyNotWithout(m.Name, r))
-			}
-			continue
+	for i, standing := range d.standings() {
+		m, r := d.next.Primary.Replicas[i], d.replies[i]
+		named := slices.Contains(d.giveUp, m.Name)
+		if !named && (!standing.Settled() || !d.mayFound(r.card)) {
+			doubt = cmp.Or(doubt, d.whyNotWithout(m.Name, r, standing))
 		}
-		if r.SetAside > d.reach() {
-			doubt = cmp.Or(doubt, fmt.Sprintf("%q has set aside a disk that is ahead of its present one: to go on from that, see %s", m.Name, runbook))
+		if named || !d.mayFound(r.card) {
+			loss.Absent = append(loss.Absent, m.Name)
+			continue
 		}
 		order.Founders[m.Name], loss.Revision = m.PeerURLs, max(loss.Revision, r.Revision)
 		if r.Silence != 0 {
@@ -48,7 +48,7 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 	case doubt != "":
 		return order, loss, refusef("most replicas of %q must take part, and %s. If %q are gone for good, see %s", d.next.Primary.Name, doubt, loss.Absent, runbook)
 	case !most:
-		return order, loss, refusef("most replicas of %q must take part, and %q are given up or have no data: see %s", d.next.Primary.Name, loss.Absent, runbook)
+		return order, loss, refusef("most replicas of %q must take part, and %q are given up: see %s", d.next.Primary.Name, loss.Absent, runbook)
 	}
 	return order, loss, nil
 }
@@ -68,8 +68,26 @@ func (d draft) mayFound(c card) bool {
 	return c.Region == d.next.Primary.Name && (c.Promoting || c.Cluster == takeover.Cluster && c.Applied > 0)
 }
 
-// whyNotWithout returns what is wrong with a replica that cannot take part, or "" if it has shown that it has no data.
-func (d draft) whyNotWithout(name string, r reply) string {
+// standings returns that of each replica.
+func (d draft) standings() []rollcall.Standing {
+	var answers []rollcall.Answer
+	for i, r := range d.replies {
+		answer := rollcall.Answer{Place: d.next.Primary.Replicas[i], Owner: state.Member{PeerURLs: r.OwnerURLs}, Shows: rollcall.Heard}
+		switch {
+		case r.Empty:
+			answer.Shows = rollcall.Empty
+		case !d.mayFound(r.card) || slices.Contains(d.giveUp, r.Name):
+			continue
+		case r.SetAside > d.reach():
+			answer.Shows = rollcall.Unreadable
+		}
+		answers = append(answers, answer)
+	}
+	return rollcall.Take(d.next.Primary.Replicas, answers)
+}
+
+// whyNotWithout returns what is wrong with a replica that cannot take part, or was not heard.
+func (d draft) whyNotWithout(name string, r reply, standing rollcall.Standing) string {
 	takeover, _ := d.next.LastTakeover()
 	switch {
 	case errors.Is(r.err, syscall.ECONNREFUSED):
@@ -78,8 +96,10 @@ func (d draft) whyNotWithout(name string, r reply) string {
 		return fmt.Sprintf("%q does not answer, or cannot write to its disk (%v): mend it, or try a longer --timeout", name, r.err)
 	case r.Cluster != 0 && r.Regions.Replaced(takeover.Cluster):
 		return fmt.Sprintf("%q has carried out an earlier order: wait for the others to join it", name)
-	case r.Empty:
-		return ""
+	case standing == rollcall.Unreadable:
+		return fmt.Sprintf("%q has set aside a disk that is ahead of its present one: to go on from that, see %s", name, runbook)
+	case standing == rollcall.Empty, standing == rollcall.Displaced:
+		return fmt.Sprintf("%q %v: start it on its own disk, if that is left", name, standing)
 	case r.Applied == 0:
 		return fmt.Sprintf("%q has no file, but may have set a disk aside in doubted/: to go on from that, see %s", name, runbook)
 	case r.Cluster == takeover.Cluster:

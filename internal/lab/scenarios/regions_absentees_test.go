@@ -36,12 +36,13 @@ func TestForcedPromotionDoesNotGiveUpADiskThatWasSetAside(t *testing.T) {
 	s.refuses(`"replica-4" has no file, but may have set a disk aside`, s.west[1:], "promote", "west", "--force", asRoot)
 	s.region(s.west[1:], "promote", "west", "--force", "--dry-run", "--give-up=replica-4")
 
-	t.Log("a replica that has no disk at all need not be named")
+	t.Log("an empty directory shows nothing of a volume that is not mounted")
 	ahead.Kill()
 	moved := ahead.DataDir + "-moved"
 	s.must(os.Rename(ahead.DataDir, moved))
 	s.run(ahead)
-	s.region(s.west[1:], "promote", "west", "--force", "--dry-run")
+	s.refuses(`"replica-4" answers from an empty directory`, s.west[1:], "promote", "west", "--force", asRoot)
+	s.region(s.west[1:], "promote", "west", "--force", "--dry-run", "--give-up=replica-4")
 
 	t.Log("the runbook goes on from the disk")
 	s.wipe(s.Nodes()...)

@@ -60,7 +60,7 @@ func TestStoredDirectoryServesOnceAccepted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := clustertest.New(t, cluster.Options{Size: 1}).Node(0)
 			unpack(t, name, n.DataDir)
-			if out := run(t, clustertest.Binary(t), "accept", "--keep-revision", "--give-up=replica-2,replica-3", "--data-dir", n.DataDir); !strings.Contains(out, "at revision 43 ") {
+			if out := run(t, clustertest.Binary(t), "accept", "--keep-revision", "--give-up=replica-1,replica-2,replica-3", "--data-dir", n.DataDir); !strings.Contains(out, "at revision 43 ") {
 				t.Errorf("accept printed %s", out)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -42,6 +42,8 @@ type Seed struct {
 	// founders must all have the same.
 	Accepted bool `json:",omitempty"`
 	Absentees
+	// Owner is the replica that last wrote an accepted disk. It passes to the blank disk that gives way in that one's place.
+	Owner state.Member `json:",omitzero"`
 	// Init is set by `swapline init`.
 	Init bool `json:",omitempty"`
 	// Store, unless it is zero, takes the place of the ID in the file.

@@ -133,7 +133,7 @@ func seedOrBlank(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, l
 
 // Blank returns the identity of an empty disk that founds in a seed's place.
 func Blank(of datadir.Identity) datadir.Identity {
-	return datadir.Identity{Seed: &datadir.Seed{Peers: of.Seed.Peers}, Regions: of.Regions, Converted: of.Converted}
+	return datadir.Identity{Seed: &datadir.Seed{Peers: of.Seed.Peers, Owner: of.Seed.Owner}, Regions: of.Regions, Converted: of.Converted}
 }
 
 func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logger *slog.Logger) error {
@@ -155,6 +155,9 @@ func makeSeed(ctx context.Context, dir *datadir.Dir, plan datadir.Identity, logg
 	incomplete := history.Last > 0 && !live.EndsAt(history.Last)
 	converted := plan.Converted
 	converted.Own = old.Converted.Own || old.ReadReplica || old.Promoting() && history.Last > 0
+	if cluster != 0 && !old.OtherThan(cluster) {
+		seed.Owner = old.Owner()
+	}
 	// The file may get entries that were never committed. Should this be cut
 	// short, the disk must not run under its old identity.
 	disowned := datadir.Identity{Members: old.Members, Accepted: history, Incomplete: incomplete, Version: old.Version, Dispute: old.Dispute, Pledge: plan.Pledge, Regions: plan.Regions, Converted: converted}

@@ -40,7 +40,8 @@
 | [accept-skips-an-unstarted-member](accept-skips-an-unstarted-member.md) | `accept` went on without a listed member that had no name yet | fixed |
 | [damaged-read-replica-passes-for-behind](damaged-read-replica-passes-for-behind.md) | A read replica with a damaged log passed for one that was behind | fixed |
 | [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranked forked disks by length after a compaction | open in part |
-| [survivor-passes-for-the-member-at-its-address](survivor-passes-for-the-member-at-its-address.md) | `accept` skips a member whose address a survivor has taken | open |
-| [removed-members-disk-waits-for-nobody](removed-members-disk-waits-for-nobody.md) | A removed member's disk does not wait for the only member left | open |
+| [survivor-passes-for-the-member-at-its-address](survivor-passes-for-the-member-at-its-address.md) | `accept` skips a member whose address a survivor has taken | fixed |
+| [removed-members-disk-waits-for-nobody](removed-members-disk-waits-for-nobody.md) | A removed member's disk does not wait for the only member left | fixed |
 | [wrong-clock-unlists-read-replicas](wrong-clock-unlists-read-replicas.md) | One read replica's wrong clock dropped the others from the list | fixed |
 | [shared-url-hides-a-claim](shared-url-hides-a-claim.md) | A read replica's claim hid that of another with its URL | fixed |
+| [empty-directory-counts-as-heard](empty-directory-counts-as-heard.md) | A replica whose volume was not mounted counted as heard | fixed |

@@ -1,6 +1,6 @@
 # A removed member's disk does not wait for the only member left
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model's reading, and then shown on real processes.
 
@@ -8,6 +8,7 @@
 
 **Cause.** `leftOut` waits for nobody if the disk lists one started member. It takes that member for the disk's own, which may have a new name and address.
 
-**Fix.** None has been tried. `accept` could keep the disk's former member ID, so that only that member is excused. Comparing names would make a renamed sole voter wait for itself.
+**Fix.** `accept` notes which member the disk was, and only that member is excused. Comparing names would make a renamed sole voter wait for itself.
+A disk whose identity is lost, as in an interrupted `accept`, or that an earlier release accepted, is still taken for the sole member's.
 
-**Test.** `TestRemovedMembersDiskWaitsForTheOnlyMemberLeft` (join) is expected to fail.
+**Tests.** `TestRemovedMembersDiskWaitsForTheOnlyMemberLeft` (join) and `TestRemovedMembersDiskFoundsOnlyOnceTheOtherIsGivenUp` (lab/scenarios).

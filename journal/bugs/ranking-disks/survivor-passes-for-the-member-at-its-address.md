@@ -1,6 +1,6 @@
 # `accept` skips a member whose address a survivor has taken
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model-run test of [the fix to `--wait-for`](wait-for-takes-any-founder.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** `leftOut` excuses a listed member if any founder has its peer URL. An empty replacement there stands for a lost disk, but another member's disk says nothing of it.
 
-**Fix.** None has been tried. The address could count only for a founder that is empty, or has the disk that had that URL. Founders already report that, as `Moved`.
+**Fix.** In [the roll call](../../decisions/membership/waiting-for-absentees.md), a founder stands for one member: the one whose disk it has, or if it is empty, the one whose place it takes.
 
-**Test.** `TestSurvivorAtAnotherMembersAddressWaitsForThatMember` (join) is expected to fail.
+**Cost.** A survivor that takes another member's name must give that member up, unless an accepted directory takes its own place.
+
+**Tests.** `TestSurvivorAtAnotherMembersAddressWaitsForThatMember` (join) and `TestEachDirectoryStandsForOneReplica` (rollcall).

@@ -22,8 +22,10 @@ Founders now ask each listed read replica, so it need not be accepted or started
 
 **Cost.** One small entry a day for each read replica. In a fleet where some are always down, a recovery needs `--give-up`, after reading whom the founders miss.
 
-**An empty read replica counts as heard.** It answers that it has nothing, as a replaced machine does. So if its volume is merely not mounted, the cluster starts without the writes on that, as model-run tests on real processes showed, with `--wait-for` too.
-That is not counted as a bug, since an empty disk at the old address stands for a lost one. But unlike a voter's, it needs no `accept` to do so.
+**One roll call.** Package `rollcall` decides who has been heard: members, read replicas, those in `--wait-for`, and a standby's replicas in a forced promotion. A replica is heard only by its own disk.
+So `accept` notes which member a disk was, and a read replica notes the address at which it follows. A disk from an earlier release has neither, and counts as that of its place.
+
+A restore calls no roll. Its operator names the one state to keep, the command prints its revision, and no disk is chosen or overwritten. All three share the founding, which ranks the disks and says what was kept.
 
 **What is left.** A read replica that enrolled after the last entry of every surviving disk is on no list. No founder has any trace of it, unless it runs and calls, a listed read replica lists it, or it is in `--wait-for`. The same holds for a member that was added as late.
 While it is silent, the founders' inputs equal those of a run without it, in which the runbook's steps must give a cluster.

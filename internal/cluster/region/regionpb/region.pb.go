@@ -44,6 +44,7 @@ type Card struct {
 	Empty          bool                   `protobuf:"varint,15,opt,name=empty,proto3" json:"empty,omitempty"`
 	SetAside       uint64                 `protobuf:"varint,16,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Inherited      []byte                 `protobuf:"bytes,17,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	OwnerUrls      []string               `protobuf:"bytes,18,rep,name=owner_urls,json=ownerUrls,proto3" json:"owner_urls,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *Card) GetSetAside() uint64 {
 func (x *Card) GetInherited() []byte {
 	if x != nil {
 		return x.Inherited
+	}
+	return nil
+}
+
+func (x *Card) GetOwnerUrls() []string {
+	if x != nil {
+		return x.OwnerUrls
 	}
 	return nil
 }
@@ -458,7 +466,7 @@ var File_internal_cluster_region_regionpb_region_proto protoreflect.FileDescript
 
 const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\x96\x04\n" +
+	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\xb5\x04\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1b\n" +
@@ -477,7 +485,9 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\x0freaches_standby\x18\x0e \x01(\bR\x0ereachesStandby\x12\x14\n" +
 	"\x05empty\x18\x0f \x01(\bR\x05empty\x12\x1b\n" +
 	"\tset_aside\x18\x10 \x01(\x04R\bsetAside\x12\x1c\n" +
-	"\tinherited\x18\x11 \x01(\fR\tinherited\"\x8c\x01\n" +
+	"\tinherited\x18\x11 \x01(\fR\tinherited\x12\x1d\n" +
+	"\n" +
+	"owner_urls\x18\x12 \x03(\tR\townerUrls\"\x8c\x01\n" +
 	"\tPromotion\x122\n" +
 	"\aregions\x18\x01 \x01(\v2\x18.swapline.region.RegionsR\aregions\x123\n" +
 	"\bfounders\x18\x02 \x03(\v2\x17.swapline.member.MemberR\bfounders\x12\x16\n" +
