@@ -11,8 +11,6 @@ import (
 const (
 	// messageCost is about what a decoded message takes beyond its bytes, with the pointers to it.
 	messageCost = 192
-	// mostUncharged is what a small request may take once it is decoded. MaxCalls bounds those.
-	mostUncharged = 4 * maxInlineRequest
 	// weighedDepth is how far into nested messages weighing goes. Below it, any two bytes may be a message.
 	weighedDepth = 64
 )
@@ -23,21 +21,17 @@ func (s *Server) Screen(fullMethod string, check func(request []byte) error) {
 	s.unaryMethod(fullMethod).screen = check
 }
 
-// payForDecoding charges the connection with a request's decoded form, if that is large, until the call is over or drops it.
+// payForDecoding charges the connection with a large request's decoded form, until the call is over or drops it.
 func (s *Stream) payForDecoding(request []byte, shape protoreflect.MessageDescriptor) error {
-	if len(request)/2*messageCost <= mostUncharged {
+	if len(request) <= maxInlineRequest {
 		return nil
 	}
-	small := len(request) <= maxInlineRequest
-	if screen := s.method.screen; screen != nil && !small {
+	if screen := s.method.screen; screen != nil {
 		if err := screen(request); err != nil {
 			return err
 		}
 	}
 	size := DecodedSize(request, shape)
-	if small && size <= mostUncharged {
-		return nil
-	}
 	if !s.conn.account.Try(int64(size)) {
 		s.conn.server.metrics.shed.Inc()
 		return s.refusal()

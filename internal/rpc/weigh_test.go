@@ -98,18 +98,3 @@ func callAfterTheShareIsSpent(t *testing.T, prepare func(*Server)) error {
 	_, err := client.UnaryCall(t.Context(), asking(0))
 	return err
 }
-
-// Promises: read-8.
-func TestASmallRequestThatDecodesToManyMessagesIsCharged(t *testing.T) {
-	const messages = maxInlineRequest/2 - 10
-	pool, used := memory.NewPool(8<<20), make(chan int64)
-	f := start(t, setup{Options: Options{Memory: pool}, service: service{duplex: func(stream duplexStream) error {
-		_, err := stream.Recv()
-		used <- pool.Used()
-		return err
-	}}})
-	_ = must(f.client().FullDuplexCall(t.Context())).Send(&testpb.StreamingOutputCallRequest{ResponseParameters: make([]*testpb.ResponseParameters, messages)})
-	if got := <-used; got < messages*messageCost {
-		t.Errorf("%d bytes are charged for %d messages", got, messages)
-	}
-}

@@ -25,7 +25,7 @@ type Requests struct {
 	MayEnableAuth func(context.Context) error
 }
 
-// Commit commits any request that state.Apply knows, and returns its reply.
+// Commit commits any request that state.Apply knows, and returns its reply. It may empty a transaction.
 func (r *Requests) Commit(ctx context.Context, c state.Credential, req proto.Message) (proto.Message, error) {
 	if reply, taken, err := r.Divert(ctx, c, req); taken {
 		return reply, err
@@ -41,13 +41,17 @@ func (r *Requests) Commit(ctx context.Context, c state.Credential, req proto.Mes
 	}
 	version := r.Store.Version().OrOldest()
 	command.Bound(version)
+	txn, isTxn := req.(*pb.TxnRequest)
+	if isTxn && version >= compat.Fifth {
+		txn.Reset() // it can be thirty times the command, which is all that is charged while it waits
+	}
 	result := r.Path.Commit(ctx, command)
 	if compact, ok := req.(*pb.CompactionRequest); ok && compact.Physical && result.Err == nil {
 		if r.Store.Backend.AwaitSwept(ctx, compact.Revision) != nil {
 			return nil, route.ErrUnknown
 		}
 	}
-	if txn, ok := req.(*pb.TxnRequest); ok && version < compat.Fifth && result.Err == nil {
+	if isTxn && version < compat.Fifth && result.Err == nil {
 		if reply, ok := state.MendOverrun(txn, &result); ok {
 			return reply, nil
 		}

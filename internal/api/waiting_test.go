@@ -1,0 +1,30 @@
+package api
+
+import (
+	"runtime"
+	"testing"
+	"weak"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait/waittest"
+)
+
+// A handler holds its request for as long as the write waits, and the budget counts only the encoded size.
+//
+// Promises: read-8.
+func TestAHandlersRequestKeepsNoOperationOnceItIsEncoded(t *testing.T) {
+	voter := soleVoter(t)
+	waittest.Until(t, "the newest version", func() bool { return voter.replica.Version() == compat.Newest })
+	request := &pb.TxnRequest{Success: []*pb.RequestOp{putOp(&pb.PutRequest{Key: []byte("k")})}}
+	operation := weak.Make(request.Success[0])
+	if _, err := voter.commit(t.Context(), state.Server, request); err != nil {
+		t.Fatal(err)
+	}
+	if runtime.GC(); operation.Value() != nil {
+		t.Error("the decoded operation is still in memory")
+	}
+	runtime.KeepAlive(request)
+}
