@@ -46,3 +46,22 @@ func expectTimeToMove(t *testing.T, learn func(*Follower)) {
 		}
 	})
 }
+
+// Promises: lease-5.
+func TestLateAnswersOfAPausedPeerGiveACutOffReplicaNoMoreTime(t *testing.T) {
+	const near = time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		network, paused := peer.New(peer.Options{Metrics: prometheus.NewRegistry()}), peer.Address{URL: "paused", Member: 1}
+		defer network.Close()
+		f := &Follower{Options: Options{Routes: route.NewTable(), Network: network}}
+		network.NoteRoundTrip(paused, near)
+		usual := f.MoveTime()
+		time.Sleep(2 * time.Second)
+		for _, waited := range []time.Duration{1500, 1250, 1000, 750} {
+			network.NoteRoundTrip(paused, waited*time.Millisecond)
+		}
+		if got := f.MoveTime(); got != usual {
+			t.Errorf("after the pause a move may take %v, want %v as before", got, usual)
+		}
+	})
+}

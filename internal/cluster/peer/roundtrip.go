@@ -19,7 +19,7 @@ const (
 func (n *Network) RoundTrip(to Address) time.Duration { return n.roundTrips.get(to.key()) }
 
 // LongestLately returns the longest of the peers' latest round trips. Unlike RoundTrip
-// it follows a longer path at once, and takes a queue or a pause for one.
+// it follows a longer path within two round trips, and takes a lasting queue for one, but not a pause.
 func (n *Network) LongestLately() time.Duration { return n.roundTrips.longestLately(time.Now()) }
 
 // NoteRoundTrip adds a sample. Handshakes and the pings of Calls add their own.
@@ -54,13 +54,41 @@ func (a Address) key() Address {
 type roundTrips struct {
 	mu     sync.RWMutex
 	byPeer map[Address]samples
+	// last is the latest sample of any peer.
+	last sample
 }
 
 type samples struct {
 	// quickest has one sample for each span, and the last span began at since.
 	quickest []time.Duration
 	since    time.Time
-	latest   time.Duration
+	latest   trend
+}
+
+// A sample is a round trip, and when it ended.
+type sample struct {
+	took time.Duration
+	at   time.Time
+}
+
+func (s sample) recent(now time.Time) bool { return now.Sub(s.at) < lateSpans*sampleSpan }
+
+// A trend is the delay that two round trips in a row have shown. One pause holds up
+// every answer that is owed, so the second must have begun after the first ended.
+type trend struct {
+	shown time.Duration
+	first sample
+}
+
+// with adds a sample. usual stands in for a first one that is too old.
+func (t trend) with(next sample, usual time.Duration) trend {
+	switch {
+	case !t.first.recent(next.at):
+		return trend{min(usual, next.took), next}
+	case next.at.Sub(t.first.at) < next.took:
+		return trend{min(t.shown, next.took), t.first}
+	}
+	return trend{min(t.first.took, next.took), next}
 }
 
 func (r *roundTrips) get(key Address) time.Duration {
@@ -75,9 +103,12 @@ func (r *roundTrips) get(key Address) time.Duration {
 func (r *roundTrips) longestLately(now time.Time) (longest time.Duration) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	if r.last.recent(now) && r.last.took <= longestUnconfirmed {
+		longest = r.last.took
+	}
 	for _, s := range r.byPeer {
 		if now.Sub(s.since) < lateSpans*sampleSpan {
-			longest = max(longest, s.latest)
+			longest = max(longest, s.latest.shown)
 		}
 	}
 	return longest
@@ -90,10 +121,16 @@ func (r *roundTrips) add(key Address, took time.Duration, now time.Time) {
 	if !known && len(r.byPeer) >= maxMeasured {
 		maps.DeleteFunc(r.byPeer, func(_ Address, s samples) bool { return now.Sub(s.since) > keptSpans*sampleSpan })
 	}
+	var usual time.Duration
+	if known {
+		usual = slices.Min(s.quickest)
+	}
+	r.last = sample{took, now}
+	s.latest = s.latest.with(r.last, usual)
 	if last := len(s.quickest) - 1; known && now.Sub(s.since) < sampleSpan {
-		s.quickest[last], s.latest = min(s.quickest[last], took), took
+		s.quickest[last] = min(s.quickest[last], took)
 		r.byPeer[key] = s
 		return
 	}
-	r.byPeer[key] = samples{append(s.quickest[max(0, len(s.quickest)+1-keptSpans):], took), now, took}
+	r.byPeer[key] = samples{append(s.quickest[max(0, len(s.quickest)+1-keptSpans):], took), now, s.latest}
 }

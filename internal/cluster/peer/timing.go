@@ -75,6 +75,9 @@ const (
 	// sample. A queue or a pause lengthens some samples, and only distance lengthens all.
 	sampleSpan = 2 * time.Second
 	keptSpans  = 12
+	// longestUnconfirmed is the longest sample that counts by itself, until any peer gives another.
+	// A search has time for only one handshake with a peer that is so far away.
+	longestUnconfirmed = 300 * time.Millisecond
 	// usualElectionTimeout is the one that the fixed limits suit.
 	usualElectionTimeout = time.Second
 )

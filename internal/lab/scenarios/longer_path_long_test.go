@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -56,5 +57,36 @@ func TestLeaseOfThreeSecondsOutlivesTheMoveOfItsOnlyEndpointFarAway(t *testing.T
 	case id := <-lost:
 		t.Errorf("the holder of lease %d gave it up", id)
 	case <-time.After(5 * time.Second):
+	}
+}
+
+// The handshake is all that the replica knows of the distance when it begins to follow.
+func TestReadReplicaWhoseFirstHandshakeWasLateLeavesASilentUpstreamInTime(t *testing.T) {
+	const following, left = "following an upstream", "left an upstream"
+	s := start(t, 3)
+	replica := s.addReadReplicas(1)[0]
+	replica.Kill()
+	awaitLog := func(from int, line string) {
+		s.eventually("log "+line, func() error {
+			if !strings.Contains(replica.Log()[from:], line) {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+	}
+	logged := len(replica.Log())
+	s.setRoundTrip([]*node{replica}, s.Voters(), time.Second)
+	s.run(replica)
+	awaitLog(logged, following)
+	s.Heal()
+	s.eventually("read", func() error { _, err := s.tryGet(replica, "saved", false); return err })
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
+		s.eventually("renew", func() error { _, err := s.renewOnce(replica, bystanderLease); return err })
+	}
+	logged = len(replica.Log())
+	s.Partition(cluster.BlackHole, replica)
+	cut := time.Now()
+	if awaitLog(logged, left); time.Since(cut) > 2*time.Second {
+		t.Errorf("it left its upstream %v after the cut, want about 0.7 s", time.Since(cut))
 	}
 }
