@@ -65,3 +65,29 @@ func TestLateAnswersOfAPausedPeerGiveACutOffReplicaNoMoreTime(t *testing.T) {
 		}
 	})
 }
+
+// Promises: lease-5.
+func TestLastWordOfLateVotersDoesNotExcuseACutOffReplicaForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var voters health.Summary
+		voters.Late[health.LateRenewals] = health.AtMost
+		judge, routes := healthtest.Judge(func() uint64 { return 1 }), route.NewTable()
+		judge.HearUpstream(1, voters)
+		judge.Review(health.Situation{InTouch: true})
+		monitor := health.NewMonitor(health.MonitorOptions{
+			Judge: judge, Routes: routes, Renewals: route.NewLane(nil), CommitTime: routes.RoundTrip, MoveTime: func() time.Duration { return upstreamSilence },
+			Distrust: func() health.Reason { return health.Healthy }, ElectionTimeout: time.Second,
+		})
+		go monitor.Run(t.Context())
+		if time.Sleep(time.Second); monitor.Verdict().Reason == health.Partitioned {
+			t.Error("it sends its holders to voters that were late just now")
+		}
+		if time.Sleep(600 * time.Millisecond); monitor.Verdict().Reason != health.Partitioned {
+			t.Error("it keeps its holders on old news")
+		}
+		routes.Set(route.Route{Leader: 1, Upstream: peer.Address{URL: "stand-in", Member: 1}})
+		if time.Sleep(time.Second); !monitor.Verdict().SlowElsewhere {
+			t.Error("with a way to the late voters, it has no patience for them")
+		}
+	})
+}

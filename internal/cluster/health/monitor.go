@@ -82,7 +82,7 @@ func (m *Monitor) look() (calm bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	way, _ := m.opts.Routes.Get()
-	now := condition{HasLeader: way.Leader != 0, SlowElsewhere: m.slowElsewhere()}
+	now := condition{HasLeader: way.Leader != 0, SlowElsewhere: m.slowElsewhere(way)}
 	if now.Reason = m.reach(way, now.SlowElsewhere); now.Reason == Relayed && m.opts.Routes.LeaderlessFor() > m.opts.ElectionTimeout {
 		m.relayedAt = time.Now()
 	}
@@ -108,9 +108,11 @@ func (m *Monitor) timeouts(d time.Duration) int {
 	return int(min(d/m.opts.ElectionTimeout, openStreamTimeouts))
 }
 
-func (m *Monitor) slowElsewhere() bool {
+func (m *Monitor) slowElsewhere(way route.Route) bool {
+	// What a read replica knows of the voters is from its last beat, and nothing takes that back while it is cut off.
+	outdated := m.opts.MoveTime != nil && way.Upstream.URL == "" && time.Since(m.opts.Judge.UpstreamHeard()) >= max(leaderlessNews, m.opts.MoveTime())
 	found := m.opts.Judge.leaderless.Load()
-	return m.opts.Judge.Late(LateRenewals) == AtMost || found != nil && time.Since(*found) < leaderlessNews
+	return m.opts.Judge.Late(LateRenewals) == AtMost && !outdated || found != nil && time.Since(*found) < leaderlessNews
 }
 
 // reach judges the replica's way to the leader.
