@@ -29,3 +29,5 @@
 | [short-lease-has-no-margin-at-a-muted-endpoint](short-lease-has-no-margin-at-a-muted-endpoint.md) | With a password or at a read replica, a lease of 3 s barely outlives a muted endpoint | open |
 | [ended-leases-hid-live-machines](ended-leases-hid-live-machines.md) | Leases that ran out hid live machines from the automatic hold | fixed, with a gap left open |
 | [departed-programs-hid-an-outage](departed-programs-hid-an-outage.md) | Connections that had gone hid an outage from the automatic hold | open in part |
+| [pause-passes-for-a-longer-path](pause-passes-for-a-longer-path.md) | A peer's pause passed for distance, and a cut just after it cost leases | fixed |
+| [last-beat-excuses-a-cut-for-ever](last-beat-excuses-a-cut-for-ever.md) | A read replica that was cut off while the voters were late never sent its holders away | fixed |
