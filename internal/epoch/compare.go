@@ -144,6 +144,17 @@ func LostIn(own, other History) uint64 {
 	return 0
 }
 
+// OverruledIn is LostIn where own went on in the shared epoch, yet had its next leader after the other's.
+// Its further entries may be a failed leader's last, which the other overruled, and which a revert has brought back.
+func OverruledIn(own, other History) uint64 {
+	at := ForkPoint(own, other)
+	shared, theirs, next := own.At(at), other.At(at), own.begunBy(at)
+	if shared.First < at && theirs.ID != 0 && next < len(own.Epochs) && theirs.Opened < own.Epochs[next].Opened {
+		return shared.First
+	}
+	return 0
+}
+
 // Rank is [Compare]. Where the two histories are too far apart to show a fork, as those
 // from before the fourth version often are, it goes by raft's rule: no entry of an earlier term commits after a later one.
 func Rank(own, other History) Relation {

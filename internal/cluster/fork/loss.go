@@ -20,7 +20,9 @@ var ErrLostWrites = errors.New("another replica has committed writes that this c
 // MeetReadReplica takes the forked history of a read replica that has called this member while it had a
 // majority. It reports whether the member stops over that, in which case the read replica is to keep to its own.
 func (e *Examiner) MeetReadReplica(url string, theirs epoch.History) bool {
-	return url != "" && e.standOffOver(epoch.LostIn(e.Store.History(), theirs), []string{url}) // an inquiry has no URL
+	own := e.Store.History()
+	lost := max(epoch.LostIn(own, theirs), epoch.OverruledIn(own, theirs))
+	return url != "" && e.standOffOver(lost, []string{url}) // an inquiry has no URL
 }
 
 // lostIn is [epoch.LostIn], for a side with a majority and a member that has none.

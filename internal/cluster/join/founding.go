@@ -106,7 +106,7 @@ func (s situation) draft(self NodeStatus, founders []NodeStatus) (_ *datadir.Fou
 	if err := requireNoClockAhead(founders, founding.At); err != nil && !s.disk.Promoting() {
 		return nil, err
 	}
-	founding.Revision, err = raise{kept: self.Revision, bump: s.disk.Seed.Bump, ahead: s.disk.Seed.Ahead, seen: s.highestClaimed()}.firstRevision(founding.At)
+	founding.Revision, err = raise{kept: self.Revision, bump: s.disk.Seed.Bump, ahead: s.disk.Seed.Ahead, seen: max(s.highestClaimed(), s.disk.Seed.Seen)}.firstRevision(founding.At)
 	return founding, err
 }
 

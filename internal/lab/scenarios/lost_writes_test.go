@@ -13,6 +13,8 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // The reader reaches one voter, and the lost history has more leaders than a request for a feed names.
@@ -83,4 +85,36 @@ func TestWatchOfALostHistoryEndsOnceTheLossIsAccepted(t *testing.T) {
 	if response := <-client.Watch(r.within(patience), "saved", clientv3.WithRev(next)); len(response.Events) != 1 {
 		t.Errorf("a new watch got %+v, want the write", response)
 	}
+}
+
+func TestAnAcceptedLossStopsNoLaterVoters(t *testing.T) {
+	s := start(t, 1)
+	first, reader, late := s.Node(0), s.startReader(), s.startReader()
+	disk := s.picture(first)
+	s.put(first, "saved", "before the rollback")
+	s.expect("saved", "before the rollback", reader, late)
+	s.converged(s.Nodes()...)
+	s.must(late.Terminate(s.within(patience)))
+	first.Kill()
+	s.must(disk.RollBack())
+	s.run(first)
+	s.acceptLoss(first)
+	s.expect("saved", "", first, reader)
+
+	s.must(first.Terminate(s.within(patience)))
+	id, err := liveDisk(first).Identity()
+	s.must(err)
+	id.Loss = datadir.Loss{} // as on a voter that has joined since
+	s.must(liveDisk(first).SaveIdentity(id))
+	s.run(first, late)
+	var fault error
+	s.eventually("the voter or the reader gives way", func() error {
+		if page, _ := first.Get(t.Context(), "/readyz"); strings.Contains(string(page), lossShown) {
+			fault = errors.New("the voter refuses clients over a loss that was accepted")
+			return nil
+		}
+		_, err := s.tryGet(late, "saved", false)
+		return err
+	})
+	knownbug.Fails(t, fault)
 }

@@ -153,7 +153,7 @@ func (site Site) Restore(ctx context.Context, path string, opts Options) (mark b
 	if err := s.buildState(ctx, work.State(), opts); err != nil {
 		return mark, err
 	}
-	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision), Store: opts.Store}
+	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision), Seen: opts.SeenRevision, Store: opts.Store}
 	if seed.Contents, err = work.Contents(ctx); err != nil {
 		return mark, err
 	}

@@ -38,6 +38,8 @@ type Seed struct {
 	Bump int64 `json:",omitempty"`
 	// Ahead is set if an operator has let Bump pass the clock.
 	Ahead bool `json:",omitempty"`
+	// Seen is the highest revision in the archive that was restored.
+	Seen int64 `json:",omitempty"`
 	// Accepted lets the most advanced of the founders' contents win. Restored
 	// founders must all have the same.
 	Accepted bool `json:",omitempty"`

@@ -13,5 +13,6 @@
 **Cost.** One fast clock holds up a restore until it is corrected.
 
 **Left.** If all clocks agree and no read replica answers, the founders' inputs are those of a first restore at that time, which must start there. A restore from an archive has one more input. It is now refused if it would start at the clock while any era has a later revision, and names the bump that passes that. `TestRestoreOfAnEarlierEraStartsAboveTheWholeArchive` (lab/scenarios) holds it. Before, that restore repeated revisions.
+A model-run test of that fix restored one point in the future twice, and got the same revisions. The founding now passes the archive's highest too (`TestRestoresOfOnePointInTheFutureRepeatNoRevision`).
 
 **Tests.** `TestOneFoundersWrongClockRepeatsNoRevision` and `TestMostFoundersClocksAheadStartNoClusterInTheFuture` (lab/scenarios). Both used to expect a start while one clock was ahead.
