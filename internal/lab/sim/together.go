@@ -31,10 +31,7 @@ func (s *Setting) drawTogether(random *rand.Rand) {
 
 func (w *world) varySettings(seed uint64) {
 	for i, m := range w.machines {
-		own := torture.DrawSettings(seed, i)
-		if w.Regions {
-			own.Priority = 0 // the layout has its own
-		}
+		own := torture.DrawSettings(seed, i, !m.readReplica && !w.Regions) // whose layout has priorities of its own
 		if i == 0 {
 			own.TokenTTL = tokenTTL // or none might give tokens that a run can outlast
 		}

@@ -19,15 +19,19 @@ type Settings struct {
 	LogTimes uint64
 }
 
-// DrawSettings returns those of one replica.
-func DrawSettings(seed uint64, node int) Settings {
+// DrawSettings returns those of one replica. Without ranked it gets no priority, which a read replica would refuse.
+func DrawSettings(seed uint64, node int, ranked bool) Settings {
 	random := rand.New(rand.NewPCG(seed, settingsStream+1+uint64(node)))
-	return Settings{
+	s := Settings{
 		FanOut: pick(random, []int{1, 2, 8}), Priority: pick(random, []uint16{0, 0, 0, 0, 0, 0, 1, 2}),
 		WholeFiles: random.IntN(4) == 0, KeepWatches: random.IntN(4) == 0,
 		AuditInterval: pick(random, []time.Duration{0, 3 * time.Second, 20 * time.Second}), LogTimes: pick(random, []uint64{1, 1, 4, 50}),
 		TokenTTL: pick(random, []time.Duration{30 * time.Second, time.Hour}),
 	}
+	if !ranked {
+		s.Priority = 0
+	}
+	return s
 }
 
 func (s Settings) flags(load Load) []string {
