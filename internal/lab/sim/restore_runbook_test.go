@@ -57,7 +57,9 @@ func (o operator) writeAtRandom() (saved []marker) {
 func (o operator) restoreThroughAPowerCut(m *machine, path string) (revision int64) {
 	restore := func(p *process) error {
 		restored, err := backup.Restore(o.ctx, path, p.dataDir, backup.Options{})
-		revision = restored.Revision
+		if p.alive() { // one that was killed ends beside the next
+			revision = restored.Revision
+		}
 		return err
 	}
 	m.disk.setPlan(fault.Plan{Rules: []fault.Rule{{Step: "*", Action: fault.Die, Skip: o.random.IntN(40)}}})
