@@ -34,5 +34,6 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [review-of-watches-and-reads](review-of-watches-and-reads.md) | A model-made review of watch groups, the shelf and the read path | current |
 | [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness | current |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness | current |
+| [features-together](features-together.md) | What the checks catch when features are drawn together, the race detector, and two suspicions of the swap | current |
 | [breaking-the-fixes-since-f7ed10af](breaking-the-fixes-since-f7ed10af.md) | Model-run tries at breaking the newest fixes, changed tests, and leads | current |
 | [leads-at-f7ed10af](leads-at-f7ed10af.md) | What became of the guesses that the tests of the fourth release left | current |

@@ -29,4 +29,4 @@ The digest of each extent is the donor's, so a fork, a restore, damage or a swee
 | `swapline drain` by hand, with client certificates: an inner read replica, the leader, and a second voter | The first fault above |
 
 Overtaking on a full disk, and balance with thousands of streams, were read and not run.
-In one of five runs, on two cores, the case in which both defragment took 58 s and not 10 to 15. That is unexplained.
+In one of five runs, on two cores, the case in which both defragment took 58 s and not 10 to 15. There [the defragmentation waited for the swap](features-together.md#two-old-suspicions-of-the-swap), and not the reverse.
