@@ -138,17 +138,32 @@ func (s situation) silent() (readers []state.ReadReplica) {
 
 // standingAt returns that of the replica which had a URL, if that is no founder.
 func (s situation) standingAt(url string) rollcall.Standing {
-	c, claimed := s.claims[url]
+	if _, claimed := s.claims[url]; !claimed {
+		return rollcall.Silent
+	}
+	standing := rollcall.Of([]string{url}, s.answerFrom(url))
+	if standing != rollcall.Displaced {
+		return standing
+	}
+	for at, c := range s.claims { // the two may have exchanged volumes or addresses
+		if slices.Contains(c.Owner.PeerURLs, url) {
+			standing = max(standing, rollcall.Of([]string{url}, s.answerFrom(at)))
+		}
+	}
+	return standing
+}
+
+// answerFrom returns what the claim that was made at a URL has shown.
+func (s situation) answerFrom(url string) rollcall.Answer {
+	c := s.claims[url]
 	answer := rollcall.Answer{Place: state.Member{PeerURLs: []string{url}}, Owner: c.Owner, Shows: rollcall.Heard}
 	switch {
-	case !claimed:
-		return rollcall.Silent
 	case c.Incomplete && c.Last.Index <= s.disk.Seed.Contents.Index:
 		answer.Shows = rollcall.Unreadable
 	case c.Last.Index == 0:
 		answer.Shows = rollcall.Empty
 	}
-	return rollcall.Of(answer.Place.PeerURLs, answer)
+	return answer
 }
 
 // awaitedAtFounders returns the URLs in --wait-for that founders have, who must show the disks that were there.

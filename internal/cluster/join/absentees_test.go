@@ -166,3 +166,20 @@ func TestRemovedMembersDiskWaitsForTheOnlyMemberLeft(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Promises: restore-3.
+func TestReadReplicasThatHaveExchangedVolumesAreBothHeard(t *testing.T) {
+	for diskAtS, want := range map[string]step{"r": stepFound, "s": stepWait} {
+		disks := func(s *situation) {
+			s.file.readReplicas = append(s.file.readReplicas, state.ReadReplica{Name: "s", URL: urlOf("s")})
+			for host, owner := range map[string]string{"r": "s", "s": diskAtS} {
+				claim := s.claims[urlOf("r")]
+				claim.Owner.PeerURLs = []string{urlOf(owner)}
+				s.claims[urlOf(host)] = claim
+			}
+		}
+		if got := decide(among(both(accepted(9), hasReader, claimed(7, 8, 4), disks), acceptedEmpty, acceptedEmpty)); got.step != want {
+			t.Errorf("s runs on the disk of %s: got %s (%v), want %s", diskAtS, got.step, got.why, want)
+		}
+	}
+}

@@ -13,3 +13,6 @@
 **Cost.** A read replica or standby replica that has really lost its disk must be given up. A voter's empty directory must be accepted, as the runbook has always said.
 
 **Tests.** `TestFoundersWaitForAReadReplicaWhoseVolumeIsNotMounted`, `TestFoundersWaitForAVoterWhoseVolumeIsNotMounted`, `TestForcedPromotionDoesNotGiveUpADiskThatWasSetAside` (lab/scenarios) and `TestPromotionHearsAReplicaOnlyByItsOwnDisk` (region).
+
+**A model-run test of the fix** found that two read replicas on each other's volumes stalled a recovery, since each was looked for only at its own address.
+A displaced one is now looked for in every claim: `TestReadReplicasThatHaveExchangedVolumesAreBothHeard` (join).
