@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,6 +64,18 @@ func startCutOffSpare(t *testing.T) (harness, *clientv3.Client) {
 	client := h.client(other)
 	h.expect("sync", client.Sync(h.ctx), nil)
 	return h, client
+}
+
+func TestASpareThatHasCaughtUpAnswersSerializableReadsInAnOutage(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1})
+	spare := must(h.AddReadReplica())
+	h.expect("catch up", spare.WaitHealthy(h.ctx), nil)
+	h.Node(0).Kill()
+	port := strings.LastIndex(spare.ClientURL, ":") + 1
+	client := h.clientWith(clientv3.Config{Endpoints: []string{spare.ClientURL[:port] + "0" + spare.ClientURL[port:]}, MaxUnaryRetries: 1})
+	for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) { // for it to notice
+		h.expect("read", second(client.Get(h.ctx, "k", clientv3.WithSerializable())), nil)
+	}
 }
 
 func TestACutOffSpareTakesNoCallOfAClientThatNamesNoPort(t *testing.T) {

@@ -50,3 +50,4 @@
 | [upstreams-restart-forgets-a-spare](upstreams-restart-forgets-a-spare.md) | An upstream's restart made a stopped read replica no spare | fixed |
 | [rolling-restart-fails-stm-with-a-new-token](rolling-restart-fails-stm-with-a-new-token.md) | A rolling restart failed some calls of a Go client that had just logged in | fixed |
 | [etcdctl-watch-ends-when-one-link-is-cut](etcdctl-watch-ends-when-one-link-is-cut.md) | `etcdctl watch` ends when its replica loses the link to the leader | not a bug |
+| [healthy-spare-refuses-serializable-reads](healthy-spare-refuses-serializable-reads.md) | A spare that had caught up refused serializable reads in an outage | fixed for Range |

@@ -13,6 +13,6 @@
 **Left.** By its source, Go's client 3.5.0 names no port, and 3.5.12 does. A proxy can replace the name. Such a call looks like any other, which a cut-off replica has promised to take.
 Calls are also taken until the replica has noticed the cut.
 
-**Cost.** A busy client connects to such a spare again about three times a second. If its other endpoint is gone too, even its serializable reads fail.
+**Cost.** A busy client connects to such a spare again about three times a second. If its other endpoint is gone too, [most of its calls fail](healthy-spare-refuses-serializable-reads.md).
 
 **Tests.** `TestASpareThatReachesNoPeerAfterItsRestartTakesNoCall`. `TestACutOffSpareTakesNoCallOfAClientThatNamesNoPort` is expected to fail.
