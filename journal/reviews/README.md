@@ -37,3 +37,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [features-together](features-together.md) | What the checks catch when features are drawn together, the race detector, and two suspicions of the swap | current |
 | [breaking-the-fixes-since-f7ed10af](breaking-the-fixes-since-f7ed10af.md) | Model-run tries at breaking the newest fixes, changed tests, and leads | current |
 | [leads-at-f7ed10af](leads-at-f7ed10af.md) | What became of the guesses that the tests of the fourth release left | current |
+| [changed-tests-since-b933dafb](changed-tests-since-b933dafb.md) | The tests that changed since b933dafb, checked for strictness | current |

@@ -187,6 +187,11 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 	crashed := s.Node(3).ClientURL
 	port := strings.LastIndex(crashed, ":") + 1
 	expect(s.Node(6).ClientURL, crashed[:port]+"0"+crashed[port:]) // as a spare
+
+	for range 10 { // none goes to the spare
+		_, err := client.Put(s.within(requestTimeout), "k", "v")
+		s.must(err)
+	}
 	s.Node(4).Resume()
 	expect(s.Node(4).ClientURL, s.Node(6).ClientURL)
 
