@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"errors"
 	"math"
 	"runtime"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
@@ -102,6 +104,14 @@ func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
 	if waited, _ := waitBehind(t, 4000); waited > 500*time.Millisecond {
 		t.Errorf("a list waited %v for its turn", waited)
 	}
+}
+
+func TestAListBehindThousandsIsServed(t *testing.T) {
+	var fault error
+	if _, served := waitBehind(t, 4000); !served {
+		fault = errors.New("it got no turn")
+	}
+	knownbug.Fails(t, fault)
 }
 
 func TestListsThatGetNoTurnDoNotComeAllAtOnce(t *testing.T) {
