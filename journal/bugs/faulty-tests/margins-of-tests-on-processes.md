@@ -75,6 +75,13 @@ One full run after these changes passed all 575. The stop then took 23.9 s, and 
 ## Three run alone
 
 Four cores of a virtual machine are not a test's own: they slow down when the others are busy. In one full run the starved leader's test gave up 3,705 leases, and the crowd that reads one large value lost a connection.
-Those two and the fleet that lists now run after the rest, one at a time (`.ci/lone-tests`). Their limits and loads are unchanged.
+Those two and the fleet that lists were then run after the rest, one at a time.
 
-That is no fix, and CI is gentler by it. [The starved leader](../../../docs/known-issues.md#a-starved-leader-costs-short-leases) has a test that is expected to fail. The other two's failures on full cores have none yet.
+That was no fix. The causes were [repeated keep-alives](../shared-queues/repeats-tip-a-slow-leader.md), [a needless buffer](../memory-budget/a-look-at-a-large-value-takes-its-room.md) and [scans that did not give way](../shared-queues/slow-lists-get-a-bystander-refused.md).
+With those mended, the three run among the rest again, unchanged. These runs had four cores of a machine with 32, whose load average was 38 to 87.
+
+| Test | Passed | With less processor time |
+|---|---|---|
+| The starved leader | 20 of 20, where b933dafb passed 1 of 4 | 3 of 6, with two copies at once |
+| The crowd, mostly beside the fleet | 26 of 26 | 2 of 2 beside six busy loops |
+| The fleet, mostly beside the crowd | 20 of 20 | It failed once beside the simulator, a compiler and three loops. Its arrival counted as a lasting shortage |
