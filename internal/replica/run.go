@@ -59,7 +59,9 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 			}
 		})
 	}
-	vital(r.store.ScrubLog)
+	vital(func(ctx context.Context) error {
+		return r.store.ScrubLog(ctx, func() bool { return r.Duties().Vital() != "" })
+	})
 	start(r.monitor.Run)
 	start(r.leases.Renewals.Renewer.Run)
 	start(r.leases.Holders.Run)

@@ -3,11 +3,9 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/time/rate"
 
-	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -15,14 +13,14 @@ import (
 const logScrubStep = 2 << 20
 
 // ScrubLog reads the log from the disk over and over, and returns any damage while other replicas still have the entries.
-// A sole voter only reports it. Nobody could take its place, and it may never need the entry before that is trimmed.
-func (s *Store) ScrubLog(ctx context.Context) (err error) {
+// A voter only reports it while a majority needs that voter. It could not heal, and it may never need the entry before that is trimmed.
+func (s *Store) ScrubLog(ctx context.Context, needed func() bool) (err error) {
 	reminders := rate.Sometimes{Interval: damageReminder}
 	for next := uint64(0); wait.Beat(ctx, logScrubInterval); {
 		if next, err = s.Log.Scrub(next, logScrubStep); err == nil {
 			continue
 		}
-		if id := s.Identity(); id.ReadReplica || slices.ContainsFunc(id.Members, func(m state.Member) bool { return m.ID != id.Member && !m.Learner }) {
+		if !needed() {
 			return fmt.Errorf("scrub the log: %w", err)
 		}
 		reminders.Do(func() {

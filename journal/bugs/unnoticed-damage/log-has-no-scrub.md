@@ -11,3 +11,5 @@
 **Cost.** Reads of up to 2 MiB every 4 s.
 
 **Test.** `TestScrubFindsDamageInTheLog` (lab/scenarios).
+
+**A fault of the fix.** At first only a sole voter was spared. A model-run test then stopped a cluster of three, with one voter down, by one rotten entry. A voter now goes on until the others are a fit majority. The test has that case, which was seen to fail only by the tester's script.
