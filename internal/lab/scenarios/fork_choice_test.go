@@ -29,7 +29,10 @@ func TestUndoneRevertStopsOnlyTheFalseHistory(t *testing.T) {
 	shelve(".right", ".saved")
 	s.must(right.RollBack())
 	s.startWith(first, joinOnly, s.everyVoter())
-	s.awaitLog(first, "keeps to its own")
+	for _, n := range added {
+		s.awaitLog(n, "committed writes that this cluster has lost")
+	}
+	s.serveNothing(added...)
 	s.Heal()
 	s.expect("later", "yes", append(sound, first)...)
 	for _, n := range added {
