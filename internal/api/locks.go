@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -352,7 +353,7 @@ func (s lockService) whileCurrent(ctx context.Context) (context.Context, context
 			return
 		}
 		if round := s.reads.AwaitRound(batch.Relaxed); round.Err == nil && !round.Here {
-			cancel()
+			time.AfterFunc(rand.N(lagPoll), cancel) // or all waiters would read through a peer at once
 		} else {
 			time.AfterFunc(untilLagPoll(), look)
 		}
