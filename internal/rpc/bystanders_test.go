@@ -215,3 +215,14 @@ func TestAReaderThatWaitsForTheServerIsNotTakenForStalled(t *testing.T) {
 		expect("after many turns in which it took nothing", true)
 	})
 }
+
+// Or a client that keeps its socket ready with pings could hold its replies for ever.
+func TestAConnectionsTurnsAreCounted(t *testing.T) {
+	f := start(t, setup{})
+	client := f.raw(noWindow)
+	waittest.Until(t, "a turn to be counted", func() (counted bool) {
+		client.sync()
+		f.eachConn(func(c *conn) { counted = c.turns > 0 })
+		return counted
+	})
+}

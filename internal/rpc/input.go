@@ -73,6 +73,7 @@ func (c *conn) takeTurn(p *parser) {
 		return
 	}
 	c.parser, c.inTurn = p, true
+	c.turns++
 	before := p.requests
 	if !c.greeted {
 		p.requests++

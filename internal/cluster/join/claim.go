@@ -129,15 +129,6 @@ type claims struct {
 	laterURL string
 }
 
-func (c *claims) hear(url string, claim Claim) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.heard == nil {
-		c.heard = map[string]Claim{}
-	}
-	c.heard[url] = claim
-}
-
 func (c *claims) all() (heard map[string]Claim, later listing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

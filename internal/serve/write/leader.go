@@ -54,6 +54,7 @@ func (p *Path) proposeOwn(ctx context.Context, rank rank, commands []state.Comma
 
 // Renew commits keep-alives, however many. The result has a TTL for each.
 func (p *Path) Renew(ctx context.Context, all []state.KeepAlive) state.Result {
+	p.window.slowness.Store(min(int64(p.renewals.commitTime()/slowCommit), mostSlowness))
 	return p.renewals.renew(ctx, all)
 }
 

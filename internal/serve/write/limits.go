@@ -21,6 +21,8 @@ const (
 	mostBehindJob = 15_000
 	// mostUnanswered may wait for anything else. That is more than one connection can have.
 	mostUnanswered = 24_000
+	// mostSlowness gives keep-alives room for as many as one replica can have unanswered.
+	mostSlowness = 7
 	// keepAlivesInEntry keep the applier for up to about 10 ms.
 	keepAlivesInEntry = 1024
 	// mostStepsInRound share a commit where that is slow. A read or a keep-alive waits for one round at most.

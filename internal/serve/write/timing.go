@@ -73,3 +73,6 @@ func withLimit(parent context.Context, opened time.Time, limit time.Duration, la
 		cancel()
 	}
 }
+
+// Keep-alives get one more window for each slowCommit that a commit takes.
+const slowCommit = 300 * time.Millisecond

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type window struct {
 	// can write so many bytes more without waiting for the flusher.
 	inJob func() bool
 	fits  func(bytes int64) bool
+	// slowness is how many more windowBytes renewals get. Those that wait for slow disks are no work for the applier.
+	slowness atomic.Int64
 
 	mu   sync.Mutex
 	held cost
@@ -148,7 +151,7 @@ func (w *window) shutTo(p piece) bool { return p.waitsForJob && (w.beginning || 
 // hasRoom keeps writes from filling the overlay, since the applier would then stop for keep-alives too.
 func (w *window) hasRoom(c cost) bool {
 	after := w.held.plus(c)
-	return after.renewals <= windowBytes && after.writes <= windowBytes && (c.writes == 0 || w.fits(after.overlay+renewalReserve))
+	return after.renewals <= windowBytes*(1+w.slowness.Load()) && after.writes <= windowBytes && (c.writes == 0 || w.fits(after.overlay+renewalReserve))
 }
 
 func (w *window) take(p piece) {

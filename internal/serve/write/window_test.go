@@ -172,3 +172,29 @@ func TestTheWindowHoldsTheSameTimeOfSmallWritesAtAnySpeed(t *testing.T) {
 		}
 	}
 }
+
+// Promises: lease-4.
+func TestAFleetsKeepAlivesShareOneSlowCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commit, fleet = 1600 * time.Millisecond, 40_000
+		p := unshown((&hop{propose: func(command state.Command) state.Result {
+			all, err := command.KeepAlives()
+			time.Sleep(commit)
+			return state.Result{TTLs: make([]int64, len(all)), Err: err}
+		}}).path(t))
+		p.renewals.commitTime = func() time.Duration { return commit }
+		var replicas sync.WaitGroup
+		began := time.Now()
+		for first := 0; first < fleet; first += 1000 {
+			replicas.Go(func() {
+				if err := p.Renew(t.Context(), keepAlivesFrom(first, 1000)).Err; err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if replicas.Wait(); time.Since(began) >= 2*commit {
+			t.Errorf("they took %v", time.Since(began))
+		}
+	})
+}

@@ -13,3 +13,6 @@
 **Cost.** That round while any call waits, and a read of one key for each waiter while the replica lags.
 
 **Test.** `TestAWaiterTakesItsTurnThoughItsReplicasEventsAreLate` failed without the fix.
+
+**A fault of the fix.** 12,000 waiters at a lagging replica all read through a peer at one instant. On three shared cores, a bystander's read took 1.3 s and ten failed, where the longest had been 31 ms.
+Their reads are now spread over 2 s. One run then had 1.05 s and four failures, so this remains a way to [fill a replica's processors](../../../docs/known-issues.md#reads-wait-over-500-ms-on-full-processors).

@@ -22,3 +22,4 @@
 | [repeats-tip-a-slow-leader](repeats-tip-a-slow-leader.md) | Repeated keep-alives tipped a slow leader over | fixed |
 | [slow-lists-get-a-bystander-refused](slow-lists-get-a-bystander-refused.md) | Slow lists got a bystander refused, and a starved replica blamed its readers | fixed |
 | [a-flood-on-slow-processors-slows-others](a-flood-on-slow-processors-slows-others.md) | On slow processors, one user's flood slows others fourfold | open |
+| [slow-disks-cap-the-keep-alives](slow-disks-cap-the-keep-alives.md) | On slow disks, a large fleet lost its leases | fixed |
