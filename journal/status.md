@@ -4,31 +4,31 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 
 ## Bugs, as of 2027-01-09
 
-Of 91 known cases, 90 have fixes. Left is the dark endpoint, which is argued to be a limit. The expired token's case passes, but only for logins that were not made in Go.
-The latest model-run testers made 34 finds, eleven of them faults that fixes had brought. Eight are open, in whole or in part. The [known issues](../docs/known-issues.md) have 57 entries, one with no test. The later sections here describe the fourth release.
+Of 91 known cases, 90 have fixes. Left is the dark endpoint, which is argued to be a limit.
+The latest model-run testers made 32 finds, eleven of them faults that fixes had brought. Six are open, in whole or in part. The [known issues](../docs/known-issues.md) have 60 entries, each with a test, and 22 are limits. The later sections here describe the fourth release.
 
 Next, worst first:
 
-1. **Unsteady tests,** since one can fail a whole run of CI. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` [depends on the processor's speed](bugs/long-commands/steps-crowd-out-keepalives.md). It and two others [now run alone](bugs/faulty-tests/margins-of-tests-on-processes.md#three-run-alone), which is no fix.
-   `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` failed once, and in none of 388 more runs. So did [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md), and in none of 487. Neither cause is known.
-   The last full run hung in [a faulty test](bugs/faulty-tests/read-was-not-the-first-question.md), and there was no full run after that test's fix.
-2. **Losses and wrong answers with a fix left to try.** Each one's entry names that fix.
-   `accept` skips [a member whose address a survivor has](bugs/ranking-disks/survivor-passes-for-the-member-at-its-address.md), and [the only member left](bugs/ranking-disks/removed-members-disk-waits-for-nobody.md). It ranks forked disks by length after a compaction.
-   [A volume that is reverted after a run elsewhere](bugs/forked-history/idle-run-elsewhere-leaves-no-trace.md). [Two leaders of an election](bugs/client-libraries/withdrawal-gives-go-election-two-leaders.md) below version 5.
-   [An old primary whose place as the standby others have taken](bugs/forked-history/unregistered-old-primary-never-yields.md), which has no test.
-   Reverted counters and the watch after such a revert have [ideas that nobody has built](decisions/membership/epochs.md).
-3. **Open, with no entry or test.** A read replica whose volume is not mounted counts as heard in a recovery, which can lose its writes. The runbook only warns of that.
-   A Lock or Campaign retry that its own first call overtakes fails with `Aborted`. A replica that stops cleanly and then reaches no peer stays a spare endpoint for 15 minutes.
-   On full cores, a bystander's list is refused beside slow lists, and a starved replica can disconnect a reader. With a quota, one step takes 0.8 s for 400,000 puts.
-4. **No tester has tried** the last repairs: 753c9230, c54a7f96, f0e77f5b, e49a9284, and every change of the server from 70d82a29 on. Nor has one tried the new fences of etcd 3.5, or logins before a cut.
-5. **Promises and tests that are weaker than they were.** disk-5 still excepts a last batch that has no write. At version 3, a plain container's restart counts as a reboot. [Several tests are looser](reviews/breaking-the-fixes-since-f7ed10af.md#tests-that-are-looser).
-6. **Kinds that are not fixed as kinds.** `accept`, promotions and restores each decide who has been heard. Calls have no single door, though tests now walk every method and page.
-   The simulator and `swapline torture` do not yet draw features together. Of the older suspicions, slow swaps, refused writes in a dark zone, cancelled watches, lists at a lagging replica and one user's flood are untouched, as is the limit of 500 ms.
-7. **The cases** were each run with their fix, and not all together on the last commit. Three cases of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict. Cases that mount a fixed path need a fresh `/run`.
+1. **Losses and wrong answers with a fix left to try.**
+   A lone member does not always stop reverted voters. Nobody has tried `epoch.OverruledIn` in `side.lostIn`, where it must not stop a majority over a reverted first voter.
+   A forced promotion still [ranks forked disks by length](bugs/ranking-disks/forked-disks-after-a-compaction.md) after a compaction. [Two older leads](reviews/leads-at-f7ed10af.md#not-tried) on wrong answers are untried.
+2. **Lost leases.** On slow disks a lease of five syncs is lost, which f7ed10af kept. Its fix has a design and no attempt. The automatic hold can still miss part of a Node fleet. Logins wait for a migration's copy below version 5.
+3. **The last checks, on the final build.** A record of requests against every promise. Every case, the older ones too. Upgrades from f7ed10af and 9055fe2 under load, and the data of all four releases. The full load and the three fleets beside f7ed10af.
+4. **No tester has run** [several of the newest fixes](reviews/breaking-the-fixes-since-f7ed10af.md#a-third-search).
+5. **Tests that may be unsteady.** `TestAFailedLeaderCostsASecondAndNoWriteItsOutcome` failed once on a busy machine, and then in none of 31 runs. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` passed 20 of 20, but 3 of 6 with two copies on its cores.
+   `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` and [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md) each failed once on an earlier build. No cause is known for the three single failures.
+   The two floods of nested transactions and `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` failed on cores that they shared with other tests and builds.
+6. **Promises and tests that are weaker than they were.** disk-5 excepts a last batch with no write: marking every batch lost 3 of 9 leases. At version 3, a container's restart counts as a reboot. [Some](reviews/breaking-the-fixes-since-f7ed10af.md#tests-that-are-looser) [tests](reviews/changed-tests-since-b933dafb.md) reach less.
+   After a revert, replicas rejoin only once an operator has chosen a history. A replica that lost its disk must now be given up in a recovery.
+7. **Not attempted.** The limit of 500 ms, lists at a lagging replica, exchanged and copied volumes, and the two ways to stop another store. Calls have no single door, though tests walk every method and page.
+   [Drawing features together](reviews/features-together.md) caught five of ten bugs whose fixes were taken out. CI runs no scenario under the race detector.
+
+**The cases.** All 91 were run on b933dafb, and 86 passed. The dark endpoint failed, and one timed out on full cores. Three of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
+Since then, the older case `read-replica-misses-events-after-a-neighbours-file` passes only with one `swapline resume` added. Cases that mount a fixed path need a fresh `/run`.
 
 Version 5's lists of lock calls changed their format after 44b830e7, which was never released. Its data does not open.
 
-[The testers' runs and leads](reviews/breaking-the-fixes-since-f7ed10af.md) and [what the fixes cost](measurements/cost-of-the-fixes-since-f7ed10af.md) have their own pages. Two of the three fleets were not timed.
+[The testers' runs and leads](reviews/breaking-the-fixes-since-f7ed10af.md) and [what the fixes cost](measurements/cost-of-the-fixes-since-f7ed10af.md) have their own pages.
 
 ## Machines held
 

@@ -84,3 +84,26 @@ Two more finds came from following their leads. Eleven of the last four testers'
 - A first voter that is reverted to when it was alone may yield to an unregistered standby.
 - A compacted tail of an outside watch is retried for 10 s, while its stream waits.
 - Not covered: the limit of 500 ms, files of several GB, clients under TLS, and the new fields of the lease timers' call in a mixed cluster.
+
+## A third search
+
+Five more model-run testers, on a machine whose load was 40 to 100. They made 32 finds, and eleven were faults that a fix had brought. [The changed tests](changed-tests-since-b933dafb.md) have their own review.
+
+| Part, and build | Finds | What held |
+|---|---|---|
+| The core, b933dafb | 7 | Eight recorded runs on eight replicas: 216,935 requests, 217 faults and 190 swaps, with no lost write or wrong answer. The checker caught six of six planted records |
+| Clients, b933dafb | 6 | 7,296 lock calls, 93,404 events and 4,289 lists of Kubernetes under faults |
+| The operator's tools, b933dafb | 10 | The fences of etcd 3.5 through 91 failed cuts and 74 kills. 45 new copies, 32 restores from archives, and upgrades from two releases |
+| Fixes of reverts, audits and recoveries | 5 | Six recorded runs with 164 faults, one mixed with f7ed10af, by the first tester's checker |
+| Fixes of clients, memory and the migration | 4 | 12,572 single keep-alives through 20 drains and stops. 3,000 transactions under quotas |
+
+No tester ran the fixes for lossy and slow links, lost votes, late round trips, a hung disk in a drain, the stop's limit, a full etcd, or an early etcd 3.5. Some of those were read. Nobody saw the repairs of the last two testers' finds.
+
+### Leads
+
+- A user who is deleted and added again on etcd between two listings keeps the old tokens until the snapshot.
+- A read replica on f7ed10af that has just been killed often goes unheard by `accept`.
+- A blocked leader needs a majority of all voters to complain, so it stays if two of five are down.
+- A first bootstrap was once not ready in 15 s, when nobody could dial one founder.
+- Read-only transactions beside their client's large puts still got `too many requests`, 2 times in 246.
+- `swapline_archive_lag_seconds` ignores a mirror's lag behind etcd. `snapshot status` can end a span later than `--until TIME` accepts.

@@ -246,3 +246,12 @@ func (m *move) logIn(n *cluster.Node, name, password string) error {
 	_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: name, Password: password})
 	return err
 }
+
+func TestBelowVersion5ALoginDoesNotWaitForTheCopyOfKeys(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m.addUsers(m.client(m.etcd))
+	m.followAsRoot("--hold-cluster-version=4")
+	m.soon(func(context.Context) error { return m.logIn(m.ours.Node(0), "app", "a") })
+	m.ok(m.client(m.etcd, "root", "r").Put(m.ctx, strings.Repeat("k", 40_000), "stops the copy"))
+	knownbug.Fails(t, m.logIn(m.ours.Node(0), "app", "a"))
+}

@@ -1,6 +1,6 @@
 # A comparison of the keys blocked logins, and so cost every lease
 
-**Status:** fixed.
+**Status:** fixed from cluster version 5.
 
 **Found by** a model-run test of the operator's tools.
 
@@ -10,6 +10,6 @@
 
 **Fix.** A login needs only the users. The leader already said whether it has all of etcd's passwords, and now gives the index at which it does. A replica that has applied that index judges the login from its file.
 
-**What is left.** Below cluster version 5 nobody asks the leader, so logins still wait.
+**What is left.** Below cluster version 5 nobody asks the leader, so logins still wait. `TestBelowVersion5ALoginDoesNotWaitForTheCopyOfKeys` is expected to fail.
 
 **Test.** `TestALoginAndItsKeepAliveDoNotWaitForTheCopyOfKeys` (lab/migrationtest). The tester's script lost 0 of 10.

@@ -9,6 +9,6 @@
 **Fix.** A beat that comes under 0.9 s after a sweep's end is skipped.
 
 **Left.** The log of the run in CI was cut off, so this is not shown to be its cause. A replica that is too starved to write for a whole second still blames the client.
-On such cores the test also fails with `catching up` or `too many requests`. CI now runs it [alone](../faulty-tests/margins-of-tests-on-processes.md#three-run-alone).
+On such cores the test also fails with `catching up` or `too many requests`. CI ran it alone until [those were mended](../shared-queues/slow-lists-get-a-bystander-refused.md).
 
 **Test.** `TestASweepThatIsLateDoesNotShortenAReadersTime`.

@@ -15,3 +15,5 @@
 **Cost.** If a read replica's volume is reverted while the voters wait, they must be restarted to forget its claim.
 
 **Test.** `TestAReadReplicaHidesNoOtherThatAdvertisesItsURL` failed without the fix.
+
+The first fix still let the answer of a listed replica replace a longer claim. That claim is now kept beside it, which `TestAnAnswerHidesNoLongerClaimOfAnotherReplicaAtItsURL` shows.

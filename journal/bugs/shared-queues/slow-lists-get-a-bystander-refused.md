@@ -19,3 +19,5 @@ The third cause comes from reading. No run of mine lost a connection.
 **Cost.** While sending alone makes laps long, a read is answered late where it was refused as late.
 
 **Tests.** `TestLapsThatAreLongWithSendingRefuseNoCall`, `TestAReaderThatWaitsForTheServerIsNotTakenForStalled`.
+
+**A fault of the fix.** Nothing counted a connection's turns, and the test set the count itself. A model-run reading found that. `TestAConnectionsTurnsAreCounted` now covers it.
