@@ -42,3 +42,24 @@ f7ed10af and c54a7f96 ran in turn in the same way, and then with `--catch-up 30s
 
 In f7ed10af's first run of each load, the host kept its processors waiting longest. By the other two, writes in a swap are a fifth to a third slower at p99, and the device takes 40% more writes under the brief's load.
 The fixes were not timed apart. The proxied and direct fleets were not run, and nor was a migration with users, whose writes now take more commits on etcd.
+
+## With the samples of recent writes, the log's scrub and the line of keep-alives
+
+f7ed10af and ee07c37f ran in turn in the same two ways. No run had a wrong answer or lost a lease.
+
+| The brief's load | f7ed10af | ee07c37f |
+|---|---|---|
+| Steady write p99, ms | 12.3, 6.91, 7.30 | 8.45, 8.96, 10.8 |
+| Write p99 from the return, ms | 10.2, 7.94, 8.70 | 10.5, 9.73, 10.5 |
+| Longest read from the return, ms | 33, 33, 25 | 45, 37, 24 |
+| Catch-up, s | 0.90, 0.89, 0.95 | 0.96, 0.95, 0.98 |
+| CPU a request, µs | 148, 145, 141 | 139, 140, 137 |
+
+| Kubernetes, 250,000 machines | f7ed10af | ee07c37f |
+|---|---|---|
+| Held | Yes, no, no | Yes, no, yes |
+| Steady write p99, ms | 37.9, 12.3, 65.5 | 21.5, 100, 20.5 |
+| Write p99 from the return, ms | 109, 39.9, 639 | 35.8, 180, 143 |
+| Catch-up, s | 7.31, 10.3, 27.9 | 4.47, 13.4, 7.65 |
+
+Both builds varied far more than before, for a cause that is not known, so these runs of the fleet show no difference. In ee07c37f's miss, events were 5 s late before the swap too.
