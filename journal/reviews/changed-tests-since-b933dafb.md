@@ -1,6 +1,6 @@
 # The tests that changed since b933dafb, checked for strictness
 
-**Status:** current, up to 77781e6a. A model that wrote none of the changes read each diff, and those of b933dafb, f8bb14ce and 70d82a29. It ran only what a row says.
+**Status:** current, up to 77781e6a, and for the later commits that a row names. A model that wrote none of the changes read each diff, and those of b933dafb, f8bb14ce and 70d82a29. It ran only what a row says.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -27,3 +27,8 @@
 | The simulator's and the torture's settings, workload and checker | New loads and checks, drawn only for runs that ask for them. Of those, read replicas draw no priority | As strict. Other seeds draw the same faults |
 | The simulator's restore through a power cut | A killed restore no longer sets the revision | As strict |
 | Tests of messages, `TestWhatACounterSaysOfALog`, and helpers in `api`, `apply`, `migrationtest` and `scenarios` | New fields, named fields, or a function split | As strict |
+| `TestUndoneRevertStopsOnlyTheFalseHistory` (bc70b704) | Before the links heal, the false side must log the loss and serve nothing. It waited for the true voter's "keeps to its own" | Stricter about service. That log line is no longer required here. The true voter must still keep its ID and serve the later write |
+| `TestScrubFindsDamageInTheLog` (30b47d59) | One more case, of a voter that a majority needs. A helper is split in two | Stricter. The other cases take the same steps |
+| The simulator's `outlastToken` | It picks issuers and users by their TTL | As strict. Where all have the usual TTL, both lists are all machines, so the draws are the same |
+| The checker's `checkQuotas` | Its window of revisions became a function | As strict: the same records and bounds |
+| The script for a read replica that missed events after a neighbour's file | One `swapline resume` after the links heal (judged as proposed, and not run) | As strict, **if a failed `resume` does not end the script.** With the bug, the replica has given up its history, no voter stands off, `resume` fails and changes nothing, and the events are missed as before. Without it, the revision jumps, so the count of events no longer tries a file with a lower revision |
