@@ -65,8 +65,7 @@ func changeQuota(ctx context.Context, c rootClient, change quota.Change) error {
 	if err := change.Validate(); err != nil {
 		return inWords(err)
 	}
-	_, err := ask(ctx, c, admin.ChangeQuota, change)
-	return err
+	return orderOnce(ctx, c, admin.ChangeQuota, change)
 }
 
 type setQuotaCommand struct {

@@ -14,10 +14,12 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -48,15 +50,39 @@ func (c rootLogin) invoke(ctx context.Context, endpoints []string, method string
 }
 
 // ask logs in and makes a call that is safe to repeat, on one replica after another until one can answer.
-func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Method[Request, Reply], request Request) (reply Reply, _ error) {
+func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Method[Request, Reply], request Request) (Reply, error) {
+	return callAsRoot(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (Reply, error) {
+		return method.Call(ctx, conn, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	})
+}
+
+// orderOnce is ask for a call that is repeated only if it had no effect. A try in doubt
+// could otherwise apply after the command has succeeded, and undo a later order.
+func orderOnce[Request any](ctx context.Context, c rootClient, method admin.Method[Request, admin.None], request Request) error {
+	_, err := callAsRoot(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (admin.None, error) {
+		var sentTo peer.Peer
+		reply, err := method.Call(ctx, conn, request, grpc.Peer(&sentTo))
+		if sentTo.Addr != nil && status.Code(err) == codes.Unavailable && !isRefusal(err) {
+			err = fmt.Errorf("the order may have taken effect, or may yet, so check before you go on: %w", inWords(err))
+		}
+		return reply, err
+	})
+	return err
+}
+
+// isRefusal tells a replica's word that it did nothing from a timeout or a broken connection, which have the same code.
+func isRefusal(err error) bool {
+	words := status.Convert(err).Message()
+	return route.Refused(err) || strings.HasPrefix(words, "rpc: server is ") || strings.HasPrefix(words, "swapline: ") && !state.ReplyWasDropped(err)
+}
+
+func callAsRoot[Reply any](ctx context.Context, c rootClient, call func(context.Context, *grpc.ClientConn) (Reply, error)) (reply Reply, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	client, err := untilAnswered(ctx, func() (*clientv3.Client, error) { return c.connect(ctx, c.Endpoints) })
 	if err == nil {
 		defer client.Close()
-		reply, err = untilAnswered(ctx, func() (Reply, error) {
-			return method.Call(ctx, client.ActiveConnection(), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-		})
+		reply, err = untilAnswered(ctx, func() (Reply, error) { return call(ctx, client.ActiveConnection()) })
 	}
 	if err = forOperator(err); err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no replica answered at --endpoints within %v: %w", c.Timeout, err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
@@ -25,6 +26,9 @@ import (
 
 func (s adminService) order(ctx context.Context, command state.Command, logged ...slog.Attr) (admin.None, error) {
 	if err := s.authorizeRoot(ctx); err != nil { // the log has the last word
+		if errors.Is(err, route.ErrUnknown) { // only a read has timed out, so the command may ask again
+			err = read.ErrBehind
+		}
 		return admin.None{}, err
 	}
 	err := refusal.AsStatus(s.replica.Writes().Commit(ctx, command).Err)

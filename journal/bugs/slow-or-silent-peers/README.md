@@ -34,3 +34,4 @@
 | [read-replica-keeps-a-blocked-upstream](read-replica-keeps-a-blocked-upstream.md) | A read replica kept an upstream that its larger writes could not reach | fixed |
 | [partial-replica-keeps-a-blocked-upstream](partial-replica-keeps-a-blocked-upstream.md) | A partial replica kept an upstream whose larger replies never arrived | fixed |
 | [drain-beside-an-idle-hung-disk](drain-beside-an-idle-hung-disk.md) | `drain` called a stop safe beside a disk that had hung while idle | fixed |
+| [command-repeats-an-order-in-doubt](command-repeats-an-order-in-doubt.md) | `leases`, `quota` and `rate` sent an order again whose outcome was unknown | fixed |
