@@ -106,14 +106,15 @@ type watchPair struct {
 	etcd, swapline *watch
 }
 
-func forEachSeed(t *testing.T, body func(*run)) {
+// forEachSeed gives the flags to both stores.
+func forEachSeed(t *testing.T, body func(*run), flags ...string) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			etcd := clustertest.Start(t, cluster.Options{
-				Command: []string{"etcd"}, Size: 1, Flags: []string{"--bcrypt-cost=4", "--unsafe-no-fsync", "--log-level=error"},
+				Command: []string{"etcd"}, Size: 1, Flags: append([]string{"--bcrypt-cost=4", "--unsafe-no-fsync", "--log-level=error"}, flags...),
 			})
-			followers, err := clustertest.Start(t, cluster.Options{Size: 3}).Followers(t.Context())
+			followers, err := clustertest.Start(t, cluster.Options{Size: 3, Flags: flags}).Followers(t.Context())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -231,6 +232,9 @@ func dropUnwantedValues(request, reply proto.Message) {
 func (r *run) check(what string, request proto.Message, want, got outcome) {
 	r.Helper()
 	r.tally[want.Error]++
+	if want.Error == got.Error && proto.Equal(want.Reply, got.Reply) { // a diff of large values is slow
+		return
+	}
 	if diff := cmp.Diff(want, got, protocmp.Transform()); diff != "" && !intended(request, want, got) {
 		r.Errorf("%s at revision %d: {%.2000v}\n(-etcd +swapline):\n%s", what, r.revision, request, diff)
 		if r.differences++; r.differences == maxDifferences {
