@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// maxUnanswered is three whole fleets' worth, and keeps an entry to a few MB.
+	// maxUnanswered is three whole fleets' worth.
 	// A keep-alive counts once more for each usualCredential bytes of its credential.
 	maxUnanswered   = 1 << 17
 	usualCredential = 256
@@ -186,7 +186,7 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 		defer cancel()
 		r.watch(ctx, began, renewals)
 	})
-	result, err := r.opts.Commit(ctx, all, due)
+	result, err := r.commitInParts(ctx, all, due)
 	if cancel(); !watcher.Stop() {
 		<-watched
 	}

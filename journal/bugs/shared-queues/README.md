@@ -23,3 +23,4 @@
 | [slow-lists-get-a-bystander-refused](slow-lists-get-a-bystander-refused.md) | Slow lists got a bystander refused, and a starved replica blamed its readers | fixed |
 | [a-flood-on-slow-processors-slows-others](a-flood-on-slow-processors-slows-others.md) | On slow processors, one user's flood slows others fourfold | open |
 | [slow-disks-cap-the-keep-alives](slow-disks-cap-the-keep-alives.md) | On slow disks, a large fleet lost its leases | fixed |
+| [keep-alives-outgrow-a-call](keep-alives-outgrow-a-call.md) | A batch of keep-alives could outgrow a call between replicas | fixed |
