@@ -39,3 +39,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [leads-at-f7ed10af](leads-at-f7ed10af.md) | What became of the guesses that the tests of the fourth release left | current |
 | [changed-tests-since-b933dafb](changed-tests-since-b933dafb.md) | The tests that changed since b933dafb, checked for strictness | current |
 | [automatic-retries](automatic-retries.md) | A model-made pass over the automatic retries, and why a repeat is harmless | current |
+| [jobs-and-fast-paths](jobs-and-fast-paths.md) | A model-run pass over every reader that can meet a job, and over the bounds of the fast paths | current |
