@@ -23,6 +23,8 @@ Next, worst first:
 7. **Not attempted.** The limit of 500 ms, lists at a lagging replica, exchanged and copied volumes, and the two ways to stop another store. Calls have no single door, though tests walk every method and page.
    [Drawing features together](reviews/features-together.md) caught five of ten bugs whose fixes were taken out. CI runs no scenario under the race detector.
 
+Passes over [every retry](reviews/automatic-retries.md), and over [jobs and fast paths](reviews/jobs-and-fast-paths.md), each found one fault by reading. Both fixes have only unit tests. A repeated order for a region can still overrule a contrary one, which has no entry or test.
+
 **The cases.** All 91 were run on b933dafb, and 86 passed. The dark endpoint failed, and one timed out on full cores. Three of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
 Since then, the older case `read-replica-misses-events-after-a-neighbours-file` passes only with one `swapline resume` added. Cases that mount a fixed path need a fresh `/run`.
 

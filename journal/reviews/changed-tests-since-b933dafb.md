@@ -32,3 +32,4 @@
 | The simulator's `outlastToken` | It picks issuers and users by their TTL | As strict. Where all have the usual TTL, both lists are all machines, so the draws are the same |
 | The checker's `checkQuotas` | Its window of revisions became a function | As strict: the same records and bounds |
 | The script for a read replica that missed events after a neighbour's file | One `swapline resume` after the links heal (judged as proposed, and not run) | As strict, **if a failed `resume` does not end the script.** With the bug, the replica has given up its history, no voter stands off, `resume` fails and changes nothing, and the events are missed as before. Without it, the revision jumps, so the count of events no longer tries a file with a lower revision |
+| The comparison with etcd | Equal errors and replies skip the slow diff | As strict: an outcome has only those two fields |
