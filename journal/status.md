@@ -25,7 +25,7 @@ Next, worst first:
 
 Passes over [every retry](reviews/automatic-retries.md), and over [jobs and fast paths](reviews/jobs-and-fast-paths.md), each found one fault by reading. Both fixes have only unit tests. A repeated order for a region can still overrule a contrary one, which has no entry or test.
 
-**The cases.** All 91 were run on b933dafb, and 86 passed. The dark endpoint failed, and one timed out on full cores. Three of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
+**The cases.** All 91 were run on b933dafb, and 86 passed. The dark endpoint failed, and one timed out on full cores and later passed on idle ones. Three of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
 Since then, the older case `read-replica-misses-events-after-a-neighbours-file` passes only with one `swapline resume` added. Cases that mount a fixed path need a fresh `/run`.
 
 Version 5's lists of lock calls changed their format after 44b830e7, which was never released. Its data does not open.

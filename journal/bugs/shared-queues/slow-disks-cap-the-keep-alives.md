@@ -10,4 +10,4 @@
 
 **Fix.** That room grows with the time that disks and distance give a commit, up to eight times.
 
-**Test.** `TestAFleetsKeepAlivesShareOneSlowCommit` (serve/write).
+**Test.** `TestAFleetsKeepAlivesShareOneSlowCommit` (serve/write). The tester's script then lost none of 40,000, in one run.
