@@ -7,7 +7,7 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 Of 91 known cases, 90 have fixes. Left is the dark endpoint, which is argued to be a limit.
 The latest model-run testers made 32 finds, eleven of them faults that fixes had brought. Six are open, in whole or in part. The [known issues](../docs/known-issues.md) have 60 entries, each with a test, and 22 are limits. The later sections here describe the fourth release.
 
-**First of all:** the last full run of CI failed one test, in which [a renewed lease of 3 s ended in a stall](bugs/long-commands/renewed-lease-ends-in-a-stall.md). Its cause is not known, and it has no entry in the known issues. The run before it passed whole.
+**First of all:** the last full run of CI failed two tests. One showed a stale `migrate status`, which is fixed, with no full run since. In the other [a renewed lease of 3 s ended in a stall](bugs/long-commands/renewed-lease-ends-in-a-stall.md). Its cause is not known, and it has no entry in the known issues. The run before it passed whole.
 
 Then, worst first:
 

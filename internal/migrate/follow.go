@@ -64,6 +64,7 @@ func (k *keyCopier) storeWhole(ctx context.Context, changes []state.Change) erro
 	if len(changes) == 0 {
 		return nil
 	}
+	k.progress.sawRevision(changes[len(changes)-1].ModRevision)
 	if err := k.awaitCertainty(ctx); err != nil {
 		return err
 	}

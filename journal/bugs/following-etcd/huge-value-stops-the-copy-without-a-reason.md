@@ -11,3 +11,5 @@
 **Fix.** Such a value is refused as a long key is, with the way out. The status invites clients only if the copy is not behind with a trouble, and says when a cut is under way.
 
 **Test.** `TestAValueThatNoEntryCanHoldStopsTheCopyWithItsReason` (lab/migrationtest), which also follows the advice.
+
+That test then failed in a full run: the status knew etcd's revision only from polls, and so said `0 behind`. The watch now reports it too.
