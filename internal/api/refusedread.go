@@ -41,7 +41,7 @@ func (s *server) wouldShun(call *rpc.Stream, err error) bool {
 
 // readAgain gives a read whose client would shun this replica a second round, if that fits into its time. If the
 // read still fails, the client gets only as many of the refusals that it repeats as it takes without shunning. But it
-// does not repeat the others, so those are only for a replica which knows that the rest have no leader either.
+// does not repeat the others, so those are only for a replica which knows that the rest missed the leader too while the read waited.
 func (s *server) readAgain(ctx context.Context, request proto.Message, try func(context.Context) error) error {
 	call, err := rpc.StreamOf(ctx), rpctypes.ErrGRPCTimeout
 	if age := call.Age(); age < secondRoundBy {
@@ -54,7 +54,7 @@ func (s *server) readAgain(ctx context.Context, request proto.Message, try func(
 			err = outcome
 		}
 	}
-	if v := s.replica.Verdict(); s.wouldShun(call, err) && !s.breakers.Bears(call.Client()) && (v.Electing || v.SlowElsewhere) {
+	if s.wouldShun(call, err) && !s.breakers.Bears(call.Client()) && (s.replica.ElectingWithin(call.Age()) || s.replica.Verdict().SlowElsewhere) {
 		return errLeaderLate
 	}
 	return err

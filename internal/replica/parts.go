@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/members"
@@ -52,6 +54,9 @@ func (r *Replica) Memory() *memory.Pool { return r.memory }
 
 // Verdict says what this replica does with calls just now.
 func (r *Replica) Verdict() *health.Verdict { return r.monitor.Verdict() }
+
+// ElectingWithin is [health.Monitor.ElectingWithin].
+func (r *Replica) ElectingWithin(d time.Duration) bool { return r.monitor.ElectingWithin(d) }
 
 // Version returns a version that the cluster has reached.
 func (r *Replica) Version() compat.Version { return r.store.Version() }

@@ -28,6 +28,8 @@ type Monitor struct {
 	started time.Time
 	opts    MonitorOptions
 	verdict atomic.Pointer[Verdict]
+	// electingAt is the last look that found most voters with no leader.
+	electingAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -55,6 +57,12 @@ func (m *Monitor) Verdict() *Verdict {
 		return m.verdict.Load()
 	}
 	return v
+}
+
+// ElectingWithin reports whether a verdict of the last d was Electing, though a leader may be back by now.
+func (m *Monitor) ElectingWithin(d time.Duration) bool {
+	at := m.electingAt.Load()
+	return at != nil && time.Since(*at) < d
 }
 
 // Run keeps the verdict up to date until ctx ends.
@@ -87,7 +95,9 @@ func (m *Monitor) look() (calm bool) {
 		m.relayedAt = time.Now()
 	}
 	if now.Reason == Searching && !way.Leading {
-		now.Electing, _ = m.opts.Judge.justHeardFrom(m.opts.Judge.fresh().situation)
+		if now.Electing, _ = m.opts.Judge.justHeardFrom(m.opts.Judge.fresh().situation); now.Electing {
+			m.electingAt.Store(new(time.Now()))
+		}
 	}
 	now.Reason = max(now.Reason, m.opts.Distrust())
 	now.leaderless = m.timeouts(m.opts.Routes.LeaderlessFor())

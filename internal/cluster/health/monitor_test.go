@@ -109,6 +109,24 @@ func TestMemberThatNobodyAnswersIsCutOffOnlyOnceTheClusterServes(t *testing.T) {
 	})
 }
 
+func TestAnElectionIsRememberedOnceTheLeaderIsBack(t *testing.T) {
+	watch(t, func(m watched) {
+		const readAge = 440 * time.Millisecond
+		led := Situation{InTouch: true, LeaderHeard: always, MajorityHeard: always}
+		m.live(8*tick, Situation{MajorityHeard: always}, 4, false)
+		m.live(tick, led, 4, true)
+		m.expect("after the election", Healthy)
+		if !m.ElectingWithin(readAge) {
+			t.Error("a read that began in the election is not known to have met it")
+		}
+		m.live(5*tick, led, 4, true)
+		m.live(8*tick, Situation{}, 0, false)
+		if m.ElectingWithin(readAge) {
+			t.Error("a read at a member that is cut off is taken to have met an election")
+		}
+	})
+}
+
 func TestOpenStreamsWaitLongerForALeaderThanNewCalls(t *testing.T) {
 	watch(t, func(m watched) {
 		m.routes.Set(route.Route{})

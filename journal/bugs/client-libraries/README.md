@@ -16,6 +16,7 @@
 | [sync-keeps-a-cut-off-read-replica](sync-keeps-a-cut-off-read-replica.md) | Endpoint sync kept a client at a read replica that was cut off | fixed |
 | [member-list-refused-at-a-healthy-read-replica](member-list-refused-at-a-healthy-read-replica.md) | MemberList was refused at the last fit read replica | fixed |
 | [node-reads-did-not-fail-over](node-reads-did-not-fail-over.md) | Node's reads failed when one of its three endpoints was cut off | fixed |
+| [node-shut-out-as-the-leader-returns](node-shut-out-as-the-leader-returns.md) | Node's client was shut out just as a paused leader returned | fixed |
 | [expired-token-ends-nodes-open-watches](expired-token-ends-nodes-open-watches.md) | A new watch with an expired token ends a Node client's open watches | open |
 | [go-client-with-own-interceptor-is-not-moved](go-client-with-own-interceptor-is-not-moved.md) | A Go client with its own stream interceptor is not moved | open |
 | [large-event-silences-etcd3gw-watch](large-event-silences-etcd3gw-watch.md) | A watch response of over 64 KiB of JSON silenced etcd3gw's watch | fixed |
