@@ -28,6 +28,8 @@ type Options struct {
 	Network *peer.Network
 	// Working reports whether this member hears a leader that has a majority.
 	Working func() bool
+	// Linked reports whether another member has a link to this one.
+	Linked func(member uint64) bool
 	// Trusts reports whether only a replica can answer at a URL.
 	Trusts func(url string) bool
 	// Stop ends the member, with a doubt of its disk or with ErrStandoff.
@@ -67,9 +69,15 @@ func (e *Examiner) sideWith(search bool) (side, error) {
 	if search {
 		former = e.removals.extend(e.Store, former, view.Mark().Index)
 	}
+	var fellows []uint64
+	for _, m := range members {
+		if m.ID == id.Member || e.Linked(m.ID) {
+			fellows = append(fellows, m.ID)
+		}
+	}
 	return side{
 		Name: e.Name, Member: id.Member, Since: id.Since, History: e.Store.History().Undigested(), Members: members, Former: former, Searched: search,
-		Working: len(id.Rivals) > 0 || e.Working(), Rivals: id.Rivals, Loss: id.Loss,
+		Working: len(id.Rivals) > 0 || e.Working(), Fellows: fellows, Rivals: id.Rivals, Loss: id.Loss,
 	}, errors.Join(err, formerErr)
 }
 

@@ -28,6 +28,8 @@ type side struct {
 	Searched bool
 	// Working is set if it hears a leader that has a majority, or did until a standoff.
 	Working bool
+	// Fellows are the members that are known to share its history now: itself, and those with a link to it.
+	Fellows []uint64
 	// Rivals are the peer URLs of the other side of its standoff, if it is in one.
 	Rivals []string
 	Loss   datadir.Loss

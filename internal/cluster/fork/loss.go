@@ -6,6 +6,7 @@ package fork
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/epoch"
@@ -31,7 +32,18 @@ func (s side) lostIn(other side) uint64 {
 	if !s.Working || other.Working || epoch.Compare(s.History, committed) != epoch.Forked {
 		return 0
 	}
-	return epoch.LostIn(s.History, committed)
+	lost := epoch.LostIn(s.History, committed)
+	if s.hasTheVotersOf(other) {
+		return max(lost, epoch.OverruledIn(s.History, committed))
+	}
+	return lost
+}
+
+// hasTheVotersOf reports whether most of the other member's voters are on this side, and so have forgotten what they committed with it.
+// That holds neither for the strays of a false history, nor for a copy of a member that is here.
+func (s side) hasTheVotersOf(other side) bool {
+	here := slices.DeleteFunc(other.voters(), func(m state.Member) bool { return !slices.Contains(s.Fellows, m.ID) })
+	return 2*len(here) > len(other.voters()) && !slices.Contains(s.Fellows, other.Member)
 }
 
 // standOffOver begins a standoff, unless there is no loss or an operator has put up with it.
@@ -53,6 +65,18 @@ func (e *Examiner) hearFellow(own, fellow side) {
 	case fellow.Loss.Open() && own.History.At(fellow.Loss.Shown).ID != 0:
 		e.standOffOver(fellow.Loss.Shown, fellow.Rivals)
 	}
+}
+
+// InheritChoice takes over the last loss that a welcome peer knows to be accepted, so that the choice outlasts the members that stood off.
+func (e *Examiner) InheritChoice(accepted uint64) error {
+	if accepted <= e.Store.Identity().Loss.Accepted {
+		return nil
+	}
+	return e.Store.UpdateIdentity(func(id *datadir.Identity) {
+		if !id.Loss.Open() && accepted > id.Loss.Accepted { // a standoff ends in hearFellow
+			id.Loss.Shown, id.Loss.Accepted = accepted, accepted
+		}
+	})
 }
 
 // revisionPastLoss goes by the time in microseconds, as a restore does, unless the store is ahead of that.

@@ -12,7 +12,7 @@ import (
 
 func TestASideArrivesWhole(t *testing.T) {
 	sent := side{
-		Name: "a", Member: 1, Since: 2, Searched: true, Working: true, Loss: datadir.Loss{Shown: 8, Accepted: 7, Past: 9}, Rivals: []string{"r"},
+		Name: "a", Member: 1, Since: 2, Searched: true, Working: true, Fellows: []uint64{5}, Loss: datadir.Loss{Shown: 8, Accepted: 7, Past: 9}, Rivals: []string{"r"},
 		History: epoch.History{Committed: 8, Last: 9, Epochs: []epoch.Epoch{{First: 1, Term: 2, ID: 3, Opened: 4}}},
 		Members: []state.Member{{ID: 1, Name: "a", PeerURLs: []string{"p"}}, {ID: 5, Learner: true}},
 		Former:  state.Former{Since: 3, Through: 7, IDs: []uint64{6}},

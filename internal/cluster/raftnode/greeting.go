@@ -34,6 +34,8 @@ type greeting struct {
 	Place   health.Place  `json:",omitzero"`
 	// ChangesRole is set by a replica with a region, which keeps its disk as a read replica if it is removed.
 	ChangesRole bool `json:",omitempty"`
+	// AcceptedLoss is the last loss of writes that the sender knows an operator to have accepted.
+	AcceptedLoss uint64 `json:",omitempty"`
 }
 
 // greetingReply is the answer to a greeting. The sender acts on it, so one on a
@@ -99,6 +101,7 @@ func (g *greeter) greet(ctx context.Context, to peer.Address, hello greeting) (*
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello.CounterReport = n.witness.Report(conn.Remote.Member)
 	hello.History = n.Store.History().Undigested()
+	hello.AcceptedLoss = n.Store.Identity().Loss.Accepted
 	var answer greetingReply
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[greetingReply](conn)
@@ -191,6 +194,8 @@ func (g *greeter) answer(ctx context.Context, conn *peer.Conn) (greeting, bool) 
 		answer = replyFell
 	case n.inlets.hasTwin(ctx, from, hello):
 		answer = replyTwin
+	case n.forks.InheritChoice(hello.AcceptedLoss) != nil:
+		return greeting{}, false // it greets again
 	}
 	err = peer.WriteJSON(conn, answer)
 	_ = conn.SetDeadline(time.Time{})

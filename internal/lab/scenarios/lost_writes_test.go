@@ -8,13 +8,12 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
-	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // The reader reaches one voter, and the lost history has more leaders than a request for a feed names.
@@ -87,6 +86,7 @@ func TestWatchOfALostHistoryEndsOnceTheLossIsAccepted(t *testing.T) {
 	}
 }
 
+// Promises: fork-8.
 func TestAnAcceptedLossStopsNoLaterVoters(t *testing.T) {
 	s := start(t, 1)
 	first, reader, late := s.Node(0), s.startReader(), s.startReader()
@@ -97,24 +97,61 @@ func TestAnAcceptedLossStopsNoLaterVoters(t *testing.T) {
 	s.must(late.Terminate(s.within(patience)))
 	first.Kill()
 	s.must(disk.RollBack())
-	s.run(first)
+	s.startWith(first, joinOnly)
 	s.acceptLoss(first)
 	s.expect("saved", "", first, reader)
 
-	s.must(first.Terminate(s.within(patience)))
-	id, err := liveDisk(first).Identity()
-	s.must(err)
-	id.Loss = datadir.Loss{} // as on a voter that has joined since
-	s.must(liveDisk(first).SaveIdentity(id))
-	s.run(first, late)
-	var fault error
-	s.eventually("the voter or the reader gives way", func() error {
-		if page, _ := first.Get(t.Context(), "/readyz"); strings.Contains(string(page), lossShown) {
-			fault = errors.New("the voter refuses clients over a loss that was accepted")
-			return nil
-		}
-		_, err := s.tryGet(late, "saved", false)
-		return err
-	})
-	knownbug.Fails(t, fault)
+	second := s.nextNode()
+	s.must(s.tryToGrow(second))
+	s.lead(second)
+	s.dropMember(second, first)
+	first.Kill()
+	second.Kill()
+	s.run(second)
+	s.put(second, "saved", "by a later voter")
+	s.startWith(late, "--follow="+second.PeerURL)
+	s.expect("saved", "by a later voter", late, second)
+	s.kept(late, "*")
+	if strings.Contains(second.Log(), lossShown) {
+		t.Error("the voter refused clients over a loss that was accepted")
+	}
+}
+
+// The snapshot has a leader's last entries, which the lost history overruled. After the revert they win.
+//
+// Promises: fork-8.
+func TestALoneMemberStopsVotersThatRevivedTheEndOfALog(t *testing.T) {
+	s := start(t, 3)
+	leader, followers := s.roles()
+	reverted, lone := []*node{leader, followers[0]}, followers[1]
+	s.put(leader, "saved", "before the snapshot")
+	s.converged(s.Nodes()...)
+	for _, n := range followers {
+		n.Pause()
+	}
+	if _, err := s.tryPut(leader, &pb.PutRequest{Key: []byte("overruled"), Value: []byte("revived")}); err == nil {
+		t.Fatal("a write was acknowledged with no majority")
+	}
+	disks := s.stopAndSave(reverted...)
+	lone.Kill()
+	s.run(followers...)
+	s.put(lone, "saved", "lost")
+	s.put(lone, "later", "so that its disk knows of the commit")
+	s.converged(followers...)
+	s.KillAll()
+
+	for _, disk := range disks {
+		s.must(disk.RollBack())
+	}
+	s.run(reverted...)
+	s.resume(leader)
+	s.put(leader, "saved", "after the rollback")
+	s.run(lone)
+	for _, n := range reverted {
+		s.awaitPage(n, "/readyz", lossShown)
+	}
+	s.serveNothing(reverted...)
+	s.acceptLoss(leader)
+	s.expect("saved", "after the rollback", s.Nodes()...)
+	s.kept(lone, "*doubted")
 }

@@ -37,3 +37,6 @@
 | [voters-serve-on-after-proof-of-a-loss](voters-serve-on-after-proof-of-a-loss.md) | Reverted voters served on after a replica had shown them the lost writes | fixed |
 | [unregistered-old-primary-never-yields](unregistered-old-primary-never-yields.md) | An old primary that was unregistered during an upgrade never yielded | fixed |
 | [unproven-candidate-stays-out](unproven-candidate-stays-out.md) | A rebooted voter that stood as another won stayed out for good | fixed |
+| [lone-member-behind-a-revived-log](lone-member-behind-a-revived-log.md) | A lone member did not stop voters that had revived the end of a log | open in part |
+| [accepted-loss-stops-later-voters](accepted-loss-stops-later-voters.md) | An accepted loss stopped later voters again | fixed |
+| [reverted-voter-on-the-third-release](reverted-voter-on-the-third-release.md) | A reverted voter that still runs the third release loses a write | open |

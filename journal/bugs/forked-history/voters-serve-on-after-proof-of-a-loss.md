@@ -20,8 +20,8 @@ From cluster version 5, the revision then jumps to the clock and is compacted th
 **A model-run test of the fix** found two gaps.
 
 - A snapshot held a leader's last entries, which the true history had overruled. After the revert they won, so the reverted side passed for the elder and served on. A read replica now also stops voters whose next leader came after its own (`TestARevivedEndOfALogHidesNoLoss`).
-  A lone member does not: the strays of a reverted first voter can have that very history, and fork-5 has the sound majority go on.
-- The choice is only in the identities of the voters that stood off. Once all are replaced, a late replica stops the cluster again. That is open, and `TestAnAcceptedLossStopsNoLaterVoters` is expected to fail. The choice should go into the log.
+  A lone member [needs more evidence](lone-member-behind-a-revived-log.md): the strays of a reverted first voter can have that very history, and fork-5 has the sound majority go on.
+- The choice was only in the identities of the voters that stood off. Once all were replaced, a late replica [stopped the cluster again](accepted-loss-stops-later-voters.md).
 
 **What no code can mend.** Until such a replica is heard, the voters' disks, counters and messages are those of a cluster that never had the writes, and that one must serve.
 

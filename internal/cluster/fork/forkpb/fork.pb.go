@@ -40,6 +40,7 @@ type Side struct {
 	LossShown     uint64             `protobuf:"varint,10,opt,name=loss_shown,json=lossShown,proto3" json:"loss_shown,omitempty"`
 	LossAccepted  uint64             `protobuf:"varint,11,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
 	LossPast      int64              `protobuf:"varint,12,opt,name=loss_past,json=lossPast,proto3" json:"loss_past,omitempty"`
+	Fellows       []uint64           `protobuf:"fixed64,13,rep,packed,name=fellows,proto3" json:"fellows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +159,13 @@ func (x *Side) GetLossPast() int64 {
 	return 0
 }
 
+func (x *Side) GetFellows() []uint64 {
+	if x != nil {
+		return x.Fellows
+	}
+	return nil
+}
+
 type Former struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -222,7 +230,7 @@ var File_internal_cluster_fork_forkpb_fork_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_fork_forkpb_fork_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/fork/forkpb/fork.proto\x12\rswapline.fork\x1a&internal/cluster/memberpb/member.proto\"\xf3\x02\n" +
+	"'internal/cluster/fork/forkpb/fork.proto\x12\rswapline.fork\x1a&internal/cluster/memberpb/member.proto\"\x8d\x03\n" +
 	"\x04Side\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x12\x14\n" +
@@ -237,7 +245,8 @@ const file_internal_cluster_fork_forkpb_fork_proto_rawDesc = "" +
 	"loss_shown\x18\n" +
 	" \x01(\x04R\tlossShown\x12#\n" +
 	"\rloss_accepted\x18\v \x01(\x04R\flossAccepted\x12\x1b\n" +
-	"\tloss_past\x18\f \x01(\x03R\blossPast\"J\n" +
+	"\tloss_past\x18\f \x01(\x03R\blossPast\x12\x18\n" +
+	"\afellows\x18\r \x03(\x06R\afellows\"J\n" +
 	"\x06Former\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x10\n" +
