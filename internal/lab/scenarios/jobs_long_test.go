@@ -45,11 +45,12 @@ func (s *stage) crowdOneLease(keys int64, ending string) (revision int64) {
 	var abandoned atomic.Bool
 	var renewing errgroup.Group
 	renewing.Go(func() error { return renewUntil(s.t.Context(), leader, crowdLease, &abandoned) })
+	defer func() { // also if the filling fails, since this may be why
+		abandoned.Store(true)
+		s.must(renewing.Wait())
+	}()
 	s.fillCrowd(leader, keys, crowdLease)
-	revision = s.put(leader, "mark", "")
-	abandoned.Store(true)
-	s.must(renewing.Wait())
-	return revision
+	return s.put(leader, "mark", "")
 }
 
 // endings are the ways for a crowd to go. Each call may return before it has gone.

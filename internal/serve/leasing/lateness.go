@@ -22,6 +22,8 @@ func (l lateness) slowdown() int {
 	switch voters := l.health.Summary(); {
 	case voters.Late[health.LateRenewals] == health.AtMost:
 		return lease.MostSlowdown
+	case voters.SyncTime >= lateRenewal && l.health.AwaitsDisks(): // a holder that waits for one answer sends nothing more that could be late
+		return lease.MostSlowdown
 	case voters.LeaderLate:
 		return slowdownForLeader
 	default:
