@@ -49,4 +49,4 @@
 | [stop-leaves-writes-behind-a-job-in-doubt](stop-leaves-writes-behind-a-job-in-doubt.md) | A stop early in a very large write left the writes behind it in doubt | open in part |
 | [refused-file-leaves-the-applier-hanging](refused-file-leaves-the-applier-hanging.md) | At version 3, a refused file left the applier hanging | fixed |
 | [one-step-checks-all-quotas](one-step-checks-all-quotas.md) | One step held all of a job's puts to the quotas | fixed |
-| [renewed-lease-ends-in-a-stall](renewed-lease-ends-in-a-stall.md) | A renewed lease of 3 s once ended while writes stalled | open |
+| [renewed-lease-ends-in-a-stall](renewed-lease-ends-in-a-stall.md) | A renewed lease of 3 s ended while writes stalled | fixed |
