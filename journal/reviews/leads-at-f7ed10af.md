@@ -36,6 +36,7 @@ Model-run tests of the fourth release left guesses from reading, and things that
 - [Lock erases a campaign's value](../bugs/client-libraries/lock-erases-a-leaders-value.md).
 - [A repeated Lock call leaves its key](../bugs/client-libraries/retried-lock-waiter-keeps-its-key.md).
 - [Health watches need no credential and almost no charge](../bugs/memory-budget/health-watches-use-up-the-budget.md).
+- [A restore takes two archives of one cluster for one history](../bugs/going-back/two-archives-across-a-rollback.md).
 - [Orders are not logged](../bugs/surroundings/orders-are-not-logged.md).
 
 Three messages were also corrected: a backup's refusal advised copying only the storage file, a partial replica blamed an upgrade for an upstream with no file, and a repeated forced promotion advised `accept`.
@@ -56,7 +57,6 @@ Three messages were also corrected: a backup's refusal advised copying only the 
 
 | Lead | Could be |
 |---|---|
-| A restore takes two archives of one cluster for one history, even across a rollback | A wrong answer |
 | An emptied archiving replica gets a gap under a sole voter with `--fan-out 1`, or beside a large file | A gap, which is reported |
 | TimeToLive overstates by under 1 s just after a change of leader | A wrong answer |
 | Before a cut, the replies of writes that etcd carries out are outside the memory budget | Memory |

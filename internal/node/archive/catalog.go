@@ -61,9 +61,11 @@ func (f file) name() string {
 	return fmt.Sprintf("%s-%016x-%d-%d-r%d-%016x-e%d.%s", f.end.Time.UTC().Format(nameTime), f.cluster, f.after, f.end.Index, f.end.Revision, f.owner, f.era, f.kind)
 }
 
-func (f file) sameEra(other file) bool {
-	return f.cluster == other.cluster && f.owner == other.owner && f.era == other.era
-}
+type eraID struct{ cluster, owner, era uint64 }
+
+func (f file) eraID() eraID { return eraID{f.cluster, f.owner, f.era} }
+
+func (f file) sameEra(other file) bool { return f.eraID() == other.eraID() }
 
 // predates reports whether f is of an earlier era. Those of two owners cannot be compared.
 func (f file) predates(other file) bool { return f.owner == other.owner && f.era < other.era }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -177,7 +176,7 @@ func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error
 	var before file
 	for i, f := range files {
 		if r.outlines[f] = outlines[i]; faults[i] == nil && f.kind == kindChanges {
-			if f.sameEra(before) && epoch.Compare(r.outlines[before].end, outlines[i].start) == epoch.Forked {
+			if f.sameEra(before) && r.forksFrom(before, f) {
 				faults[i] = errForeign
 			} else {
 				before = f
@@ -216,7 +215,7 @@ func (r *reading) requireClear(t Target, links chain) error {
 	} else if t == (Target{}) && !vfs.Locked(r.dir) { // a snapshot of the volume has all but the lock
 		return r.offer("no replica is archiving to it, so it may be a snapshot that lacks later files", links)
 	}
-	// Two replicas that archive one cluster have the same revisions.
+	// Two replicas that archive one cluster have the same revisions, unless their files show otherwise.
 	others := r.files.without(func(f file) bool {
 		return f.sameEra(links[0]) || f.owner != links[0].owner && f.cluster == links[0].cluster
 	})
@@ -227,7 +226,7 @@ func (r *reading) requireClear(t Target, links chain) error {
 		return fmt.Errorf("it has %v only in a base that was taken afterwards, which may have later changes to users, roles, quotas and leases: pass --until %v for that base",
 			t, Target{time: links[0].end.Time})
 	}
-	return nil
+	return r.requireOneHistory(t, links.last())
 }
 
 // offer names a chain's end by its time, or by its file if the time would mean another point: entries can

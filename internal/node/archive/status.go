@@ -18,13 +18,14 @@ type Span struct {
 }
 
 func (c catalog) spans() (spans []Span) {
+	latest := map[eraID]int{} // two replicas' bases may alternate
 	for _, base := range c {
 		if base.kind != kindBase {
 			continue
 		}
 		span := Span{strconv.FormatUint(base.cluster, 16), base.era, base.end, c.chainFrom(base, never).end()}
-		if n := len(spans) - 1; n < 0 || spans[n].Cluster != span.Cluster || spans[n].Era != span.Era || spans[n].To.Index < span.From.Index {
-			spans = append(spans, span)
+		if n, begun := latest[base.eraID()]; !begun || spans[n].To.Index < span.From.Index {
+			latest[base.eraID()], spans = len(spans), append(spans, span)
 		} else if span.To.Time.After(spans[n].To.Time) {
 			spans[n].To = span.To
 		}
@@ -32,7 +33,7 @@ func (c catalog) spans() (spans []Span) {
 	return spans
 }
 
-// Status describes an archive. There is a gap between any two of its spans.
+// Status describes an archive. There is a gap between any two spans of one replica's directory.
 type Status struct {
 	Spans []Span `json:"spans"`
 	// Complete is a time by which it has every acknowledged write. Unless that is Current, it may have gone on elsewhere.
