@@ -23,7 +23,7 @@ func (c *holdCommand) Run(ctx context.Context) error {
 	if err := state.CheckHold(c.For); err != nil {
 		return err
 	}
-	if err := orderOnce(ctx, c.rootClient, admin.HoldLeases, c.For); err != nil {
+	if _, err := orderOnce(ctx, c.rootClient, admin.HoldLeases, c.For); err != nil {
 		return err
 	}
 	fmt.Printf("No lease will expire for %v, or until `swapline leases release`.\n", c.For)
@@ -33,7 +33,7 @@ func (c *holdCommand) Run(ctx context.Context) error {
 type releaseCommand struct{ rootClient }
 
 func (c *releaseCommand) Run(ctx context.Context) error {
-	if err := orderOnce(ctx, c.rootClient, admin.ReleaseLeases, admin.None{}); err != nil {
+	if _, err := orderOnce(ctx, c.rootClient, admin.ReleaseLeases, admin.None{}); err != nil {
 		return err
 	}
 	fmt.Println("Leases age again.")

@@ -65,7 +65,8 @@ func changeQuota(ctx context.Context, c rootClient, change quota.Change) error {
 	if err := change.Validate(); err != nil {
 		return inWords(err)
 	}
-	return orderOnce(ctx, c, admin.ChangeQuota, change)
+	_, err := orderOnce(ctx, c, admin.ChangeQuota, change)
+	return err
 }
 
 type setQuotaCommand struct {

@@ -36,7 +36,9 @@ func (c regionClient) order(ctx context.Context, order region.Order) (region.Rep
 	name, password, _ := strings.Cut(c.User, ":")
 	request := admin.RegionOrder{Order: order, User: name, Password: []byte(cmp.Or(c.Password, password))}
 	c.User, c.Password = "", ""
-	if order.Verb != region.Force {
+	if order.Verb.NeedsLeader() && !order.DryRun {
+		return orderOnce(ctx, c.rootClient, admin.Region, request)
+	} else if order.Verb != region.Force {
 		return ask(ctx, c.rootClient, admin.Region, request)
 	}
 	report, err := ask(ctx, c.rootClient, admin.ForceRegion, request)

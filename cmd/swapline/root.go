@@ -58,8 +58,8 @@ func ask[Request, Reply any](ctx context.Context, c rootClient, method admin.Met
 
 // orderOnce is ask for a call that is repeated only if it had no effect. A try in doubt
 // could otherwise apply after the command has succeeded, and undo a later order.
-func orderOnce[Request any](ctx context.Context, c rootClient, method admin.Method[Request, admin.None], request Request) error {
-	_, err := callAsRoot(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (admin.None, error) {
+func orderOnce[Request, Reply any](ctx context.Context, c rootClient, method admin.Method[Request, Reply], request Request) (Reply, error) {
+	return callAsRoot(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (Reply, error) {
 		var sentTo peer.Peer
 		reply, err := method.Call(ctx, conn, request, grpc.Peer(&sentTo))
 		if sentTo.Addr != nil && status.Code(err) == codes.Unavailable && !isRefusal(err) {
@@ -67,7 +67,6 @@ func orderOnce[Request any](ctx context.Context, c rootClient, method admin.Meth
 		}
 		return reply, err
 	})
-	return err
 }
 
 // isRefusal tells a replica's word that it did nothing from a timeout or a broken connection, which have the same code.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/cluster/region"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state/quota"
 )
@@ -74,6 +75,12 @@ func TestAnOrderIsSentAgainOnlyIfItHadNoEffect(t *testing.T) {
 			return changeQuota(ctx, c, quota.Change{Cap: &quota.Cap{User: "app", Leases: 1, Watches: 1}})
 		},
 	}
+	for _, verb := range []region.Verb{region.Register, region.Unregister, region.Promote} {
+		orders[string(verb)] = func(ctx context.Context, c rootClient) error {
+			_, err := regionClient{c}.order(ctx, region.Order{Verb: verb, Region: "west"})
+			return err
+		}
+	}
 	for _, first := range []struct {
 		name                    string
 		answer                  error
@@ -108,6 +115,10 @@ func TestAnOrderIsSentAgainOnlyIfItHadNoEffect(t *testing.T) {
 					admin.HoldLeases.Handle(func(context.Context, time.Duration) (admin.None, error) { return answer() }),
 					admin.ReleaseLeases.Handle(func(context.Context, admin.None) (admin.None, error) { return answer() }),
 					admin.ChangeQuota.Handle(func(context.Context, quota.Change) (admin.None, error) { return answer() }),
+					admin.Region.Handle(func(context.Context, admin.RegionOrder) (region.Report, error) {
+						_, err := answer()
+						return region.Report{}, err
+					}),
 				), nil)
 				go func() { _ = server.Serve(listener) }()
 				defer server.Stop()

@@ -41,7 +41,9 @@ func (s adminService) mayOrder(ctx context.Context, order admin.RegionOrder) err
 		return read.ErrBehind
 	}
 	if order.Verb.NeedsLeader() {
-		if err := s.replica.Self().Current(read.Linearizable); err != nil {
+		if err := s.replica.Self().Current(read.Linearizable); errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			return read.ErrBehind // a timeout would leave the order in doubt
+		} else if err != nil {
 			return err
 		}
 	}

@@ -1,8 +1,8 @@
 # Automatic retries, and why a repeat is harmless
 
-**Status:** current, at ee07c37f. A model searched the server and the commands for loops and for callers that commit, and read those. The verdicts are from reading. Only the one fix has a test of its own.
+**Status:** current, at ee07c37f. A model searched the server and the commands for loops and for callers that commit, and read those. The verdicts are from reading. Only the fixes have tests of their own.
 
-Each row answers two questions: what if the first try has applied, and what if it applies late? One retry was harmful, and is [fixed](../bugs/slow-or-silent-peers/command-repeats-an-order-in-doubt.md).
+Each row answers two questions: what if the first try has applied, and what if it applies late? The commands' retries of orders were harmful, and are [fixed](../bugs/slow-or-silent-peers/command-repeats-an-order-in-doubt.md).
 
 A leader's own entries (`write.Path.Propose` and `ProposeChore`) are never forwarded. So a try in doubt lies before its repeat in the log, or never commits. The rows marked *own* rely on that.
 
@@ -44,7 +44,7 @@ A leader's own entries (`write.Path.Propose` and `ProposeChore`) are never forwa
 | Steps of a region's switch | `region/switch.go` | Each is decided afresh from the members, and its change of members is never forwarded. A record names its serial number |
 | Feeds, files, watches' loans and surveys | `follow`, `snapshot`, `watch`, `join` | They fetch, and commit nothing. Only their loops were searched, and they were not read in full |
 | `leases hold` and `release`, and changes by `quota` and `rate` | `cmd/swapline/root.go` | **Was harmful:** a try in doubt could undo a later order. Now they are repeated only if unsent or refused |
-| `region register`, `unregister` and `promote` | `ask`, `region/operator.go` | An order that is in force makes no entry, and a late entry fails on its serial number. **What remains:** a contrary order, given while the command still runs, can be overruled by the repeat. Every check is made again, and no write is lost |
+| `region register`, `unregister` and `promote` | `orderOnce`, `region/operator.go` | **Was harmful:** a repeat could overrule a contrary order. [Now](../bugs/slow-or-silent-peers/region-repeats-an-order-in-doubt.md) they are repeated only if unsent or refused. A late entry fails on its serial number |
 | `region promote --force` | `region/force.go`, `pledge.go` | A repeat replaces an unfinished order, for the same old cluster. It does nothing once the region is the working primary, and is refused while any replica hears a leader |
 | `revert` | `revert/writer.go` | Each key's write compares its revision. After a doubt, an empty write and a look at later changes come first. A recreation has no revision to compare, so it waits for a silent replica or fails |
 | `quota list`, `top`, `region status`, `migrate status` and a revert's time | `ask`, `migrate.go` | They change nothing |
