@@ -107,10 +107,10 @@ func requireClaimsMet(best NodeStatus, claims []Claim) error {
 		case c.otherThan(best.Origin): // terms and indexes say nothing across clusters
 			return notYetf("%s has the data of cluster %x at %s, and %q that of cluster %x at revision %d, as when one has missed a restore: "+
 				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)
-		case is == epoch.Forked || c.kinship == forked:
+		case is == epoch.Forked || c.kinship == Forked:
 			return notYetf("%s is at %s, and a rollback has parted its history from that of %q at revision %d: "+
 				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.reach(), best.Name, best.Revision, c.howToKeep(), dropClaim)
-		case c.kinship == forgotten:
+		case c.kinship == Forgotten:
 			return notYetf("%s is at %s, and %q %s: accept the founders again with --give-up %s", c.who(), c.reach(), best.Name, compactedPast, c.URL)
 		case is == epoch.Equal || is == epoch.Behind:
 		case ahead == nil:

@@ -10,12 +10,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/lab/knownbug"
-	"github.com/swapline/swapline/internal/node/apply"
-	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
@@ -29,17 +26,7 @@ func acceptedAt(t *testing.T, last, tenth uint64) *starter {
 
 // acceptedWith is acceptedAt with these commands, by index, in place of puts.
 func acceptedWith(t *testing.T, last uint64, commands map[uint64]state.Command) *starter {
-	disk, logger := storetest.Found(t, store.Retention{}, state.Member{ID: 1}), slog.New(slog.DiscardHandler)
-	for index := uint64(2); index <= last; index++ {
-		entry, applied := &raftpb.Entry{Index: &index, Term: new(uint64(2)), Data: storetest.Put(index)}, make(chan struct{})
-		if command, ok := commands[index]; ok {
-			entry.Data = command
-		}
-		disk.Append([]*raftpb.Entry{entry}, &raftpb.HardState{Term: entry.Term, Commit: &index})
-		disk.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
-		<-applied
-	}
-	storetest.Must(t, errors.Join(disk.Log.Sync(), disk.Backend.Flush(t.Context())))
+	disk, logger := storetest.Grown(t, last, commands), slog.New(slog.DiscardHandler)
 	disk.Stop()
 	_, err := seed.Accept(t.Context(), disk.Dir.Path(), seed.AcceptOptions{}, logger)
 	storetest.Must(t, err)
@@ -94,13 +81,13 @@ func TestAcceptedDisksThatForkedBeforeACompactionAreNotRankedByLength(t *testing
 }
 
 // Promises: fork-3.
-func TestPromotedDisksThatForkedBeforeACompactionAreNotRankedByLength(t *testing.T) {
+func TestADiskWithNoMilestoneThatForkedBeforeACompactionIsNotRankedByLength(t *testing.T) {
 	compaction, err := state.Internal(&pb.CompactionRequest{Revision: 280})
 	storetest.Must(t, err)
 	longer := acceptedWith(t, 2100, map[uint64]state.Command{300: compaction})
-	storetest.Must(t, longer.store.UpdateIdentity(func(id *datadir.Identity) { id.Regions.Serial = 1 }))
 	shorter, err := acceptedAt(t, 20, 0).nodeStatus()
 	storetest.Must(t, err)
+	shorter.Milestone = state.Milestone{} // as from the fourth release
 	longer.compare([]answer{{NodeStatus: shorter}})
 	best, err := longer.nodeStatus()
 	storetest.Must(t, err)

@@ -44,7 +44,7 @@ type Claim struct {
 	Listing listing `json:",omitzero"`
 
 	// kinship is what the file of the founder that heard the claim shows.
-	kinship kinship
+	kinship Kinship
 }
 
 // A listing has the replicas that a storage file knows of.
@@ -181,8 +181,8 @@ func (s situation) claimsOnFile() []Claim {
 		switch {
 		case c.Last.Index == 0, s.founders()[c.Member] != nil: // a founder speaks for itself
 		case !c.otherThan(s.file.cluster):
-			if c.kinship == forgotten && s.givesUp(c) {
-				c.kinship = unrefuted
+			if c.kinship == Forgotten && s.givesUp(c) {
+				c.kinship = Unrefuted
 			}
 			own = append(own, c)
 		case stranger, c.inheritedBy(s.file.cluster, s.disk.Accepted):

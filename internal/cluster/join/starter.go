@@ -36,7 +36,7 @@ type starter struct {
 	stranded atomic.Bool
 	// convertedElsewhere is that of the situation.
 	convertedElsewhere atomic.Pointer[[]string]
-	kin                atomic.Pointer[map[uint64]kinship] // see calls
+	kin                atomic.Pointer[map[uint64]Kinship] // see calls
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
 	// formerVolume is that of the situation.

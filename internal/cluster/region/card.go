@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
@@ -43,6 +44,9 @@ type card struct {
 	OwnerURLs []string
 	// Inherited answers only tellInheritance, and the fourth release does not set it. It is the encoded history that the Cluster was founded from.
 	Inherited []byte
+	// History and Milestone are its disk's, encoded. They answer only tryDiskFirst, and Kinship only compareWith. The fourth release sets none.
+	History, Milestone []byte
+	Kinship            join.Kinship
 }
 
 func (a *Agent) card() (card, error) {
@@ -77,6 +81,9 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 	if err != nil {
 		return nil, err
 	}
+	if canvassed && own.Applied > 0 {
+		own.History, own.Milestone = a.describeDisk()
+	}
 	if canvassed && !own.Promoting {
 		last, mayHaveData := a.Store.Dir.SetAsideReach(own.Cluster)
 		own.Empty, own.SetAside = own.Applied == 0 && !mayHaveData, last
@@ -88,6 +95,10 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 		own.Inherited = a.inheritance()
 	} else if url, ok := strings.CutPrefix(string(body), askBackAt); ok {
 		a.successor.Store(&url)
+	} else if other, ok := strings.CutPrefix(string(body), compareWith); ok {
+		if own.Kinship, err = a.kinshipOf([]byte(other)); err != nil {
+			return nil, err
+		}
 	}
 	return encodeCard(own)
 }
@@ -96,6 +107,8 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 type reply struct {
 	card
 	err error
+	// kinToBest is what the most advanced founder's disk shows of this one, if that is known.
+	kinToBest join.Kinship
 }
 
 var errStranger = errors.New("another replica answers at its address")

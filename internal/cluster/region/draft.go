@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
@@ -42,6 +43,13 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 			loss.Silence = min(cmp.Or(loss.Silence, r.Silence), r.Silence)
 		}
 	}
+	if !isMajority(len(order.Founders), d.next.Primary) { // or a region whose disks are mostly old could never be promoted
+		for i, m := range d.next.Primary.Replicas {
+			if d.replies[i].kinToBest == join.Forgotten {
+				order.Founders[m.Name] = m.PeerURLs
+			}
+		}
+	}
 	switch most := isMajority(len(order.Founders), d.next.Primary); {
 	case doubt != "" && most:
 		return order, loss, refusef("%s. It may have writes after revision %d, which the others lack. To go on and lose those, name it in --give-up", doubt, loss.Revision)
@@ -50,7 +58,7 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 	case !most:
 		return order, loss, refusef("most replicas of %q must take part, and %q are given up: see %s", d.next.Primary.Name, loss.Absent, runbook)
 	}
-	return order, loss, nil
+	return order, loss, d.requireKin(loss.Revision)
 }
 
 // reach returns the last index that a founder has applied.

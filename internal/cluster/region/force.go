@@ -63,7 +63,11 @@ func (o operator) force(ctx context.Context, given Order) (*Loss, error) {
 		takeover.Cluster, next.Takeovers = next.Takeovers[last].Cluster, next.Takeovers[:last]
 	}
 	next.Serial, next.Switching, next.Takeovers = next.Serial+1, false, append(slices.Clip(next.Takeovers), takeover)
-	order, loss, err := draft{next, replies, given.GiveUp}.order()
+	drafted := draft{next, replies, given.GiveUp}
+	if err := o.compareDisks(ctx, drafted); err != nil {
+		return nil, err
+	}
+	order, loss, err := drafted.order()
 	if err != nil || given.DryRun {
 		return &loss, err
 	}

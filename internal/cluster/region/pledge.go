@@ -18,15 +18,18 @@ import (
 // The fourth release answers at once.
 const tryDiskFirst = "try the disk"
 
-// canvass returns each replica's card, if it could save an order. It leaves half of the caller's time for that.
+// canvass returns each replica's card, if it could save an order.
 func (a *Agent) canvass(ctx context.Context, replicas []state.Member) []reply {
+	return a.poll(replicas, func(m state.Member) (card, error) { return a.askForOrder(ctx, m, []byte(tryDiskFirst)) })
+}
+
+// askForOrder leaves half of the caller's time for the order itself.
+func (a *Agent) askForOrder(ctx context.Context, m state.Member, request []byte) (card, error) {
 	limit := pledgeTimeout
 	if deadline, set := ctx.Deadline(); set {
 		limit = min(limit, time.Until(deadline)/2)
 	}
-	return a.poll(replicas, func(m state.Member) (card, error) {
-		return a.askWithin(ctx, limit/time.Duration(len(m.PeerURLs)), m, []byte(tryDiskFirst))
-	})
+	return a.askWithin(ctx, limit/time.Duration(len(m.PeerURLs)), m, request)
 }
 
 // tryDisk returns when ctx ends, though the disk hangs.

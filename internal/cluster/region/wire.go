@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/memberpb"
 	"github.com/swapline/swapline/internal/cluster/region/regionpb"
 	"github.com/swapline/swapline/internal/node/seed"
@@ -18,7 +19,7 @@ func encodeCard(c card) ([]byte, error) {
 		Name: c.Name, Region: c.Region, PeerUrls: c.PeerURLs, Store: uint64(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, SilenceNanos: int64(c.Silence),
 		Regions: packRegions(c.Regions), Members: memberpb.FromState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside, Inherited: c.Inherited,
-		OwnerUrls: c.OwnerURLs,
+		OwnerUrls: c.OwnerURLs, History: c.History, Milestone: c.Milestone, Kinship: string(c.Kinship),
 	})
 }
 
@@ -29,7 +30,7 @@ func decodeCard(body []byte) (card, error) {
 		Name: c.Name, Region: c.Region, PeerURLs: c.PeerUrls, Store: state.StoreID(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, Silence: time.Duration(c.SilenceNanos),
 		Regions: unpackRegions(c.Regions), Members: memberpb.ToState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside, Inherited: c.Inherited,
-		OwnerURLs: c.OwnerUrls,
+		OwnerURLs: c.OwnerUrls, History: c.History, Milestone: c.Milestone, Kinship: join.Kinship(c.Kinship),
 	}, err
 }
 

@@ -41,7 +41,7 @@ func TestMessagesArriveWhole(t *testing.T) {
 	requireRoundTrip(t, card{
 		Name: "x", Region: "west", PeerURLs: []string{"p", "q"}, Store: 4, Cluster: 5, ReadReplica: true, Promoting: true, Working: true, ReachesStandby: true, Silence: 6,
 		Regions: regions, Members: []state.Member{{ID: 7, Name: "y", PeerURLs: []string{"r"}, ClientURLs: []string{"s"}, Learner: true}}, Applied: 8, Revision: 9, Empty: true, SetAside: 11, Inherited: []byte{12},
-		OwnerURLs: []string{"o"},
+		OwnerURLs: []string{"o"}, History: []byte{13}, Milestone: []byte{14}, Kinship: "forked",
 	}, encodeCard, decodeCard)
 	requireRoundTrip(t, seed.Promotion{Regions: regions, Founders: map[string][]string{"x": {"p", "q"}, "y": {"r"}}, Vetted: true}, encodePromotion, decodePromotion)
 }

@@ -3,10 +3,16 @@
 package scenarios
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -100,4 +106,57 @@ func TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut(t *testin
 	s.run(ahead)
 	s.region(s.west[2:], "promote", "west", "--force")
 	s.expectKeys(s.app(s.west), "/app/late")
+}
+
+// Promises: region-2.
+func TestForcedPromotionAsksBeforeItDropsDisksThatAreTooOldToCompare(t *testing.T) {
+	s := startRegions(t, 3)
+	s.region(s.east, "register", "west", "replica-4", "replica-5", "replica-6")
+	app := s.app(s.east)
+	early := s.save(app, "/app/early")
+	for _, n := range s.west[1:] {
+		s.awaitMetric(n, "etcd_debugging_mvcc_current_revision", float64(early))
+		s.must(n.Terminate(s.within(patience)))
+	}
+	write := func(count int) {
+		var writers errgroup.Group
+		writers.SetLimit(32)
+		ctx := s.within(3 * patience)
+		for range count {
+			writers.Go(func() error {
+				return cluster.Poll(ctx, func() error {
+					_, err := app.Put(ctx, "/app/filler", "")
+					return err
+				})
+			})
+		}
+		s.must(writers.Wait())
+	}
+	write(320)
+	floor := s.save(app, "/app/filler")
+	s.eventually("a compaction", func() error {
+		root, err := clientv3.New(clientv3.Config{Endpoints: app.Endpoints(), TLS: s.ClientTLS(), Username: "root", Password: "SECRET", Logger: zap.NewNop()})
+		if err != nil {
+			return err
+		}
+		defer root.Close()
+		if _, err = root.Compact(s.within(requestTimeout), floor); errors.Is(err, rpctypes.ErrCompacted) {
+			return nil
+		}
+		return err
+	})
+	write(2240) // compacted digests go every 2,048 entries
+	late := s.save(app, "/app/late")
+	s.wipe(s.west[0]) // it fetches a file, and has no log to compare by
+	s.run(s.west[0])
+	s.awaitMetric(s.west[0], "etcd_debugging_mvcc_current_revision", float64(late))
+	for _, n := range s.east {
+		n.Kill()
+	}
+	s.must(s.west[0].Terminate(s.within(patience)))
+	s.run(s.west...)
+
+	s.refuses(`is compacted past ["replica-5" "replica-6"]`, s.west[1:], "promote", "west", "--force", asRoot)
+	s.region(s.west, "promote", "west", "--force", "--give-up=replica-5,replica-6")
+	s.expectKeys(s.app(s.west[1:]), "/app/early", "/app/filler", "/app/late")
 }

@@ -1,6 +1,6 @@
 # `accept` ranked forked disks by length after a compaction
 
-**Status:** fixed for `accept`, and open for a forced promotion.
+**Status:** open in part. [A forced promotion](promotion-ranks-forked-disks-by-length.md) has its own fix.
 
 **Found by** a model's reading, and shown in a test of two disks.
 
@@ -17,8 +17,7 @@ An idle time then hides nothing. If the digests are compacted away, the voters w
 
 **Cost.** A recovery takes one more step if a disk was away past a compaction, though that disk is nearly always sound.
 
-**Open.** A promotion needs most of its region, and is promised to start from the best disk. The same refusal would forbid it for good when most of those disks are old, so it still goes by length.
-So does `accept` among the disks of one directory, and beside a replica on f7ed10af or a disk that a read replica has set aside.
+**Open.** Length still decides among the disks of one directory, and beside a replica on f7ed10af or a disk that a read replica has set aside. None of those comes with a milestone.
 
 **Tests.** `TestAcceptedDisksThatForkedBeforeACompactionAreNotRankedByLength` and `TestAcceptedDisksThatForkedBeforeAnIdleTimeAreNotRankedByLength` (join) failed without the fix.
-`TestFoundersAskBeforeTheyDropADiskThatIsTooOldToCompare` takes the messages' advice on real processes. `TestPromotedDisksThatForkedBeforeACompactionAreNotRankedByLength` is expected to fail.
+`TestFoundersAskBeforeTheyDropADiskThatIsTooOldToCompare` takes the messages' advice on real processes. `TestADiskWithNoMilestoneThatForkedBeforeACompactionIsNotRankedByLength` is expected to fail.

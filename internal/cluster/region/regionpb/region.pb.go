@@ -45,6 +45,9 @@ type Card struct {
 	SetAside       uint64                 `protobuf:"varint,16,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Inherited      []byte                 `protobuf:"bytes,17,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	OwnerUrls      []string               `protobuf:"bytes,18,rep,name=owner_urls,json=ownerUrls,proto3" json:"owner_urls,omitempty"`
+	History        []byte                 `protobuf:"bytes,19,opt,name=history,proto3" json:"history,omitempty"`
+	Milestone      []byte                 `protobuf:"bytes,20,opt,name=milestone,proto3" json:"milestone,omitempty"`
+	Kinship        string                 `protobuf:"bytes,21,opt,name=kinship,proto3" json:"kinship,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -203,6 +206,27 @@ func (x *Card) GetOwnerUrls() []string {
 		return x.OwnerUrls
 	}
 	return nil
+}
+
+func (x *Card) GetHistory() []byte {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Card) GetMilestone() []byte {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
+func (x *Card) GetKinship() string {
+	if x != nil {
+		return x.Kinship
+	}
+	return ""
 }
 
 // Promotion is the body of CallPledge.
@@ -466,7 +490,7 @@ var File_internal_cluster_region_regionpb_region_proto protoreflect.FileDescript
 
 const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\xb5\x04\n" +
+	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\x87\x05\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1b\n" +
@@ -487,7 +511,10 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\tset_aside\x18\x10 \x01(\x04R\bsetAside\x12\x1c\n" +
 	"\tinherited\x18\x11 \x01(\fR\tinherited\x12\x1d\n" +
 	"\n" +
-	"owner_urls\x18\x12 \x03(\tR\townerUrls\"\x8c\x01\n" +
+	"owner_urls\x18\x12 \x03(\tR\townerUrls\x12\x18\n" +
+	"\ahistory\x18\x13 \x01(\fR\ahistory\x12\x1c\n" +
+	"\tmilestone\x18\x14 \x01(\fR\tmilestone\x12\x18\n" +
+	"\akinship\x18\x15 \x01(\tR\akinship\"\x8c\x01\n" +
 	"\tPromotion\x122\n" +
 	"\aregions\x18\x01 \x01(\v2\x18.swapline.region.RegionsR\aregions\x123\n" +
 	"\bfounders\x18\x02 \x03(\v2\x17.swapline.member.MemberR\bfounders\x12\x16\n" +
