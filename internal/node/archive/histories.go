@@ -43,7 +43,9 @@ func (c catalog) firstToReach(revision int64) catalog {
 			short[f.eraID()] = max(short[f.eraID()], f.end.Index)
 		}
 	}
-	return c.without(func(f file) bool { return f.kind != kindChanges || f.end.Revision < revision || f.after > short[f.eraID()] })
+	return c.without(func(f file) bool {
+		return f.kind != kindChanges || f.end.Revision < revision || f.after > short[f.eraID()]
+	})
 }
 
 // forksFrom reports whether a file is of another history than the one before it. Both have been read.
