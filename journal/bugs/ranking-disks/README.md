@@ -45,3 +45,4 @@
 | [wrong-clock-unlists-read-replicas](wrong-clock-unlists-read-replicas.md) | One read replica's wrong clock dropped the others from the list | fixed |
 | [shared-url-hides-a-claim](shared-url-hides-a-claim.md) | A read replica's claim hid that of another with its URL | fixed |
 | [empty-directory-counts-as-heard](empty-directory-counts-as-heard.md) | A replica whose volume was not mounted counted as heard | fixed |
+| [promotion-ranks-forked-disks-by-length](promotion-ranks-forked-disks-by-length.md) | A forced promotion ranked forked disks by length after a compaction | fixed |

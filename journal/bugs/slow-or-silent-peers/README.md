@@ -35,3 +35,4 @@
 | [partial-replica-keeps-a-blocked-upstream](partial-replica-keeps-a-blocked-upstream.md) | A partial replica kept an upstream whose larger replies never arrived | fixed |
 | [drain-beside-an-idle-hung-disk](drain-beside-an-idle-hung-disk.md) | `drain` called a stop safe beside a disk that had hung while idle | fixed |
 | [command-repeats-an-order-in-doubt](command-repeats-an-order-in-doubt.md) | `leases`, `quota` and `rate` sent an order again whose outcome was unknown | fixed |
+| [region-repeats-an-order-in-doubt](region-repeats-an-order-in-doubt.md) | `region` sent an order again whose outcome was unknown | fixed |
