@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/leader"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -21,7 +21,8 @@ import (
 // RouterOptions connects a Router to its replica.
 type RouterOptions struct {
 	Options
-	Leader *leader.Caller
+	Leader  *leader.Caller
+	Verdict func() *health.Verdict
 	// Timeout is how long a write may take before its outcome counts as unknown.
 	Timeout time.Duration
 	// Show is told an index before any client of this replica hears of it.
@@ -85,42 +86,13 @@ func (r *Router) Forward(ctx context.Context, c state.Credential, req proto.Mess
 	return result.Reply, !errors.Is(result.Err, ErrOver), result.Err
 }
 
-// Passwords says how a login is to be judged.
-type Passwords struct {
-	// Lag is set if the mirror may lack a change of etcd's, so that etcd must judge first.
-	Lag bool
-	// Here is set if this replica's file has all that the mirror has. A login then needs no round, which would wait for etcd's keys too.
-	Here bool
-}
-
-// Passwords is zero if no etcd decides. Only leaders of cluster version 5 know the question.
-func (r *Router) Passwords(ctx context.Context) (Passwords, error) {
-	if !r.Active() || r.opts.Store.Version() < compat.Fifth {
-		return Passwords{}, nil
-	}
-	result := r.forward(ctx, state.Credential{}, new(pb.InternalAuthenticateRequest))
-	if errors.Is(result.Err, ErrOver) {
-		return Passwords{}, nil
-	} else if result.Err != nil {
-		return Passwords{}, result.Err
-	}
-	ctx, cancel := context.WithTimeout(ctx, passwordsLimit)
-	defer cancel()
-	return Passwords{Lag: result.Reply != nil, Here: result.Index > 0 && r.opts.Store.Applier.Await(ctx, result.Index) == nil}, nil
-}
-
-// CheckLogin returns why etcd refuses a password, and whether it was asked. It is for when [Passwords] lag.
-func (r *Router) CheckLogin(ctx context.Context, login *pb.InternalAuthenticateRequest) (accepted bool, _ error) {
-	result := r.forward(ctx, state.Credential{}, login)
-	if errors.Is(result.Err, ErrOver) {
-		return false, nil
-	}
-	return result.Reply != nil && login.Name != "", result.Err
-}
-
 func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Message) (result state.Result) {
 	ctx, cancel := context.WithTimeout(ctx, r.opts.Timeout)
 	defer cancel()
+	method := peer.CallEtcd
+	if _, isLogin := req.(*pb.InternalAuthenticateRequest); isLogin {
+		method = peer.CallEtcdLogin
+	}
 	err := r.opts.Leader.Forwarder.Run(ctx, route.Request{
 		Here: func(ctx context.Context) error {
 			result = r.local.Forward(ctx, c, req)
@@ -129,7 +101,10 @@ func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Mess
 		There: func(ctx context.Context, to peer.Address) error {
 			command, err := state.ForEtcd(c, req)
 			if err == nil {
-				result, err = r.opts.Leader.Sending(peer.CallEtcd, batch.Prompt, command)(ctx, to)
+				result, err = r.opts.Leader.Sending(method, batch.Prompt, command)(ctx, to)
+			}
+			if peer.CallEtcdLogin.Lacked(err) {
+				return errNoLogins
 			}
 			return err
 		},
@@ -140,7 +115,7 @@ func (r *Router) forward(ctx context.Context, c state.Credential, req proto.Mess
 	return result
 }
 
-// ServeForward answers [peer.CallEtcd].
+// ServeForward answers [peer.CallEtcd] and [peer.CallEtcdLogin].
 func (r *Router) ServeForward(ctx context.Context, body []byte) ([]byte, error) {
 	c, req, err := state.Command(body).Decode()
 	if err != nil {
@@ -174,8 +149,14 @@ func (r *Router) KeepsUp(ctx context.Context) bool {
 	return err == nil && r.opts.Store.Applier.Await(ctx, result.Index) == nil
 }
 
+// askIndex takes no relay while this replica is well, since the answer is slow whenever etcd or the copy is.
 func (r *Router) askIndex(ctx context.Context) (state.Result, error) {
+	var lane *route.Lane
+	if r.opts.Verdict().ForCall(health.ReadIndex) != health.Serve {
+		lane = r.opts.Leader.Reads
+	}
 	return route.Ask(ctx, r.opts.Leader.Forwarder, route.Query[state.Result]{
+		Lane: lane,
 		Here: func(ctx context.Context) (result state.Result, err error) {
 			result.Index, err = r.local.Index(ctx)
 			return result, err

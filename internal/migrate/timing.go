@@ -34,6 +34,14 @@ const (
 	deletionsLimit = 200 * time.Millisecond
 )
 
+// For login.go.
+const (
+	// passwordsLimit is how long a login waits for its replica's file, before it goes the way of a read.
+	passwordsLimit = 100 * time.Millisecond
+	// cutOffLimit is how long it waits for the leader at a replica whose clients would do better at another.
+	cutOffLimit = 200 * time.Millisecond
+)
+
 // For migrate.go.
 const (
 	// pollPause is the least time between two looks at what etcd has no watch for. A look
@@ -79,6 +87,4 @@ const (
 const (
 	// keepUpLimit is how far behind etcd a voter may be, and still note the time of its revision.
 	keepUpLimit = 500 * time.Millisecond
-	// passwordsLimit is how long a login waits for its replica's file, before it goes the way of a read.
-	passwordsLimit = 100 * time.Millisecond
 )

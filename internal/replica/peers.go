@@ -35,6 +35,7 @@ func (r *Replica) servePeers() {
 		peer.CallHoldersQueue: r.leases.Holders.Serve,
 
 		peer.CallEtcd:      forLeader(once(r.migration.ServeForward)),
+		peer.CallEtcdLogin: forLeader(once(r.migration.ServeForward)),
 		peer.CallEtcdIndex: forLeader(r.migration.ServeIndex),
 		peer.CallMigrate:   forLeader(r.migration.ServeOrder),
 		peer.CallEtcdReach: r.migration.Local().ServeReach,

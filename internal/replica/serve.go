@@ -92,7 +92,7 @@ func (r *Replica) wireWrites() (err error) {
 			Propose: r.writes.Propose, MayEnableAuth: r.port.MayEnableAuth, Logger: c.Logger, Metrics: c.Metrics,
 			ReadIndex: func(ctx context.Context) (uint64, error) { return r.indexes.Committed(ctx, 1, batch.Prompt) },
 		},
-		Leader: r.leader, Timeout: write.Limit(c.ElectionTimeout), Show: r.reads.ShowIndex, MayAdminister: r.reads.MayAdminister,
+		Leader: r.leader, Verdict: r.monitor.Verdict, Timeout: write.Limit(c.ElectionTimeout), Show: r.reads.ShowIndex, MayAdminister: r.reads.MayAdminister,
 	})
 	if err != nil {
 		return err

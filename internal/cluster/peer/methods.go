@@ -46,6 +46,7 @@ const (
 	CallEtcdIndex     Method = 182 // at which index do you have all that etcd has?
 	CallMigrate       Method = 183 // carry out this order of an operator's
 	CallEtcdReach     Method = 184 // can you use the etcd that we follow? Earlier releases fail it, and so say no
+	CallEtcdLogin     Method = 185 // CallEtcd for a login; the fourth release lacks it
 	CallStays         Method = 187 // can I count on you while I drain? The fourth release lacks it
 	CallRegionCard    Method = 198 // your role, cluster and record of the regions; from cluster version 4, as are the next two
 	CallRetire        Method = 199 // send your clients away: you are about to be removed

@@ -15,11 +15,11 @@ import (
 )
 
 // followMixed starts three voters on the fourth release, each with its own way to etcd. It upgrades the first few, and has the very first lead.
-func (m *move) followMixed(upgraded int) (links []*link) {
+func (m *move) followMixed(upgraded int, flags ...string) (links []*link) {
 	old := clustertest.FourthRelease(m.t)
 	links, builds := []*link{m.newLink(), m.newLink(), m.newLink()}, []string{old, old, old}
 	m.ours = clustertest.Start(m.t, cluster.Options{
-		Size: 3, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
+		Size: 3, Flags: flags, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
 		NodeEnv:   func(index int) []string { return []string{"BUILD=" + builds[index]} },
 		NodeFlags: func(index int) []string { return []string{from(links[index].url)} },
 	})

@@ -69,7 +69,7 @@ func TestARightThatIsRevokedOnEtcdEndsAtOnceBeforeTheCut(t *testing.T) {
 
 // newMoveWithoutSnapshots follows an etcd that has users, and holds its later snapshots back until release is called.
 func newMoveWithoutSnapshots(t *testing.T, size int) (_ *move, release func()) {
-	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m := newMoveWithCheapHashes(t)
 	m.addUsers(m.client(m.etcd))
 	held, release := context.WithCancel(m.ctx)
 	m.intercept(size, m.asRoot()...).afterSnapshot.Store(new(func() { <-held.Done() }))
@@ -155,7 +155,7 @@ func TestAUserWhoKeepsChangingRolesOnEtcdIsNeverDenied(t *testing.T) {
 
 // newMoveWithStaleRights follows an etcd whose next change of users or roles is not copied.
 func newMoveWithStaleRights(t *testing.T) (_ *move, root, app *clientv3.Client) {
-	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m := newMoveWithCheapHashes(t)
 	m.addUsers(m.client(m.etcd))
 	between := m.intercept(1, m.asRoot()...)
 	root, app = m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
@@ -218,15 +218,14 @@ func TestARightThatIsRevokedOnEtcdReadsNoOldValueEither(t *testing.T) {
 //
 // Promises: move-2, lease-3.
 func TestALoginAndItsKeepAliveDoNotWaitForTheCopyOfKeys(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
+	m := newMoveWithCheapHashes(t)
 	m.addUsers(m.client(m.etcd))
 	m.follow(3, m.asRoot()...)
 	_, err := m.ours.AddReadReplica()
 	m.check(errors.Join(err, m.ours.WaitHealthy(m.ctx)))
-	root := m.client(m.etcd, "root", "r")
 	lease, err := m.client(m.ours, "app", "a").Grant(m.ctx, 600)
 	m.check(err)
-	m.ok(root.Put(m.ctx, strings.Repeat("k", 40_000), "stops the copy"))
+	m.stopTheCopy()
 	for _, n := range m.ours.Nodes() {
 		m.soon(func(context.Context) error { return m.logIn(n, "app", "a") })
 		m.soon(func(context.Context) error {
@@ -245,13 +244,4 @@ func TestALoginAndItsKeepAliveDoNotWaitForTheCopyOfKeys(t *testing.T) {
 func (m *move) logIn(n *cluster.Node, name, password string) error {
 	_, err := pb.NewAuthClient(n.Conn()).Authenticate(m.ctx, &pb.AuthenticateRequest{Name: name, Password: password})
 	return err
-}
-
-func TestBelowVersion5ALoginDoesNotWaitForTheCopyOfKeys(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Flags: []string{"--bcrypt-cost=4"}})
-	m.addUsers(m.client(m.etcd))
-	m.followAsRoot("--hold-cluster-version=4")
-	m.soon(func(context.Context) error { return m.logIn(m.ours.Node(0), "app", "a") })
-	m.ok(m.client(m.etcd, "root", "r").Put(m.ctx, strings.Repeat("k", 40_000), "stops the copy"))
-	knownbug.Fails(t, m.logIn(m.ours.Node(0), "app", "a"))
 }

@@ -46,6 +46,9 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [overdue-keep-alive-costs-others-their-leases](overdue-keep-alive-costs-others-their-leases.md) | The keep-alive of an overdue lease cost other clients their leases | fixed |
 | [changing-role-stops-the-copy-of-rights](changing-role-stops-the-copy-of-rights.md) | A widely held role that kept changing stopped the copy of rights | fixed |
 | [write-on-its-way-passes-a-revocation](write-on-its-way-passes-a-revocation.md) | A write on its way to etcd passed a revocation made there | open in part |
-| [comparison-blocks-logins](comparison-blocks-logins.md) | A comparison of the keys blocked logins, and so cost every lease | fixed |
+| [comparison-blocks-logins](comparison-blocks-logins.md) | A comparison of the keys blocked logins, and so cost every lease | open in part |
 | [permission-with-no-key](permission-with-no-key.md) | A permission with no key granted what etcd had denied | fixed |
 | [long-name-stops-all-writes](long-name-stops-all-writes.md) | A very long name of a user or role stopped all writes | fixed |
+| [login-hangs-at-a-cut-off-replica](login-hangs-at-a-cut-off-replica.md) | Before the cut, a login waited 7 s at a replica that was cut off | fixed |
+| [reads-take-no-relay](reads-take-no-relay.md) | Before the cut, no read went round a broken link to the leader | fixed |
+| [nameless-login](nameless-login.md) | A login with no name is not checked by etcd | not a bug |

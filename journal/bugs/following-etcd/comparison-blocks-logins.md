@@ -1,6 +1,6 @@
 # A comparison of the keys blocked logins, and so cost every lease
 
-**Status:** fixed from cluster version 5.
+**Status:** fixed, except where the login needs a replica that still runs f7ed10af.
 
 **Found by** a model-run test of the operator's tools.
 
@@ -10,6 +10,12 @@
 
 **Fix.** A login needs only the users. The leader already said whether it has all of etcd's passwords, and now gives the index at which it does. A replica that has applied that index judges the login from its file.
 
-**What is left.** Below cluster version 5 nobody asks the leader, so logins still wait. `TestBelowVersion5ALoginDoesNotWaitForTheCopyOfKeys` is expected to fail.
+At first nobody asked below cluster version 5, since a leader of f7ed10af would take the question for a request to etcd. It now has a peer call of its own, `CallEtcdLogin`, which that release refuses as unknown.
+A voter that is so refused polls the others for what is committed, and judges from its file once it has that.
 
-**Test.** `TestALoginAndItsKeepAliveDoNotWaitForTheCopyOfKeys` (lab/migrationtest). The tester's script lost 0 of 10.
+**What is left.** A replica of f7ed10af makes a login wait for a read index, and its peers cannot tell that question from a read's, which must wait for etcd's keys.
+An upgraded read replica that reaches the leader through that release, or a voter that lags under such a leader, has only that same question to learn that its passwords are current. To go by its file alone would accept a password that has been changed.
+`TestAtAReplicaOfTheFourthReleaseALoginDoesNotWaitForTheCopyOfKeys` is expected to fail.
+
+**Tests.** `TestALoginAndItsKeepAliveDoNotWaitForTheCopyOfKeys` (lab/migrationtest). The tester's script lost 0 of 10.
+`TestBelowVersion5ALoginDoesNotWaitForTheCopyOfKeys` and `TestUnderALeaderOfTheFourthReleaseALoginDoesNotWaitForTheCopyOfKeys` failed without the second fix.
