@@ -31,6 +31,7 @@ func (r *Replica) servePeers() {
 		peer.CallRenew:        forLeader(r.leases.Renewals.ServeIDs),
 		peer.CallTimeToLive:   forLeader(r.leases.TTLs.Serve),
 		peer.CallTimers:       r.leases.Expiry.LendTimers,
+		peer.CallTimeLeft:     r.leases.TimeLeft.Serve,
 		peer.CallDepartures:   r.leases.RollCall.Serve,
 		peer.CallHoldersQueue: r.leases.Holders.Serve,
 

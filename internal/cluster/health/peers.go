@@ -104,6 +104,14 @@ func (j *Judge) Follows(id uint64) bool {
 	return j.find(id).follows()
 }
 
+// KeepsUp is Follows, but also holds for a member that has yet to say that it hears a new leader.
+func (j *Judge) KeepsUp(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	p := j.find(id)
+	return p.Measured && p.Applied >= p.floor
+}
+
 // IsFit reports whether another member is fit.
 func (j *Judge) IsFit(id uint64) bool {
 	j.mu.Lock()

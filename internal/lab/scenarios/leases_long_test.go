@@ -5,6 +5,7 @@ package scenarios
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,7 @@ func TestAbandonedLeaseEndsWhileLeadersKeepChanging(t *testing.T) {
 func TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway(t *testing.T) {
 	t.Parallel()
 	const id, ttl, away = 1, 600, 12
+	const short, shortTTL = 2, away + 8
 	for name, absence := range map[string]struct{ begin, end func(*stage, *node) }{
 		"partition": {func(s *stage, n *node) { s.Partition(cluster.BlackHole, n) }, func(s *stage, _ *node) { s.Heal() }},
 		"pause":     {func(_ *stage, n *node) { n.Pause() }, func(_ *stage, n *node) { n.Resume() }},
@@ -56,14 +58,8 @@ func TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway(t *testing.T) {
 			s.must(s.StartAll())
 			s.whole(s.Nodes()...)
 			preferred, sent := s.awaitLeaderAmong(s.Node(2)), time.Now()
-			left := func(n *node) (seconds int64) {
-				s.eventually("ask what is left of the lease", func() error {
-					reply, err := pb.NewLeaseClient(n.Conn()).LeaseTimeToLive(s.within(requestTimeout), &pb.LeaseTimeToLiveRequest{ID: id})
-					seconds = reply.GetTTL()
-					return err
-				})
-				return seconds
-			}
+			left := func(n *node) int64 { return s.timeToLive(n, id) }
+			s.grant(preferred, short, shortTTL)
 			s.grant(preferred, id, ttl)
 			absence.begin(s, preferred)
 			before := left(s.Node(0))
@@ -75,7 +71,58 @@ func TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway(t *testing.T) {
 			if after := left(preferred); after > before+3 || after < ttl-1-int64(time.Since(sent)/time.Second) {
 				t.Errorf("the lease had %d s left, and has %d s under the voter that returned, %v after its grant", before, after, time.Since(sent))
 			}
+			// That answer may be another voter's. Only an expiry shows the leader's own timers.
+			for left(preferred) > ttl-shortTTL-5 {
+				time.Sleep(200 * time.Millisecond)
+			}
+			s.put(preferred, "after", "") // an expiry that has been proposed comes first, however slow the disks are
+			s.must(s.ended(preferred, short))
 		})
+	}
+}
+
+func (s *stage) timeToLive(n *node, id int64) (seconds int64) {
+	s.t.Helper()
+	s.eventually("ask what is left of the lease", func() error {
+		reply, err := pb.NewLeaseClient(n.Conn()).LeaseTimeToLive(s.within(requestTimeout), &pb.LeaseTimeToLiveRequest{ID: id})
+		seconds = reply.GetTTL()
+		return err
+	})
+	return seconds
+}
+
+func TestTimeToLiveHoldsUnderTheNextLeader(t *testing.T) {
+	const id, ttl = 1, 600
+	s := startTroubled(t, cluster.Options{Size: 3})
+	first, followers := s.roles()
+	late := followers[0]
+	s.grant(first, id+1, ttl)
+	time.Sleep(time.Second) // a voter borrows the leader's timers when its first lease comes
+	catchUp := s.holdRevision(late)
+	s.put(first, "held", "")
+	s.grant(first, id, ttl)
+	time.Sleep(5 * time.Second)
+	catchUp()
+	s.awaitMetric(late, "swapline_fit", 1)
+	end := func(leader *node) time.Time {
+		s.lead(leader)
+		var ends []time.Time
+		for range 9 {
+			time.Sleep(100 * time.Millisecond)
+			left := s.timeToLive(leader, id)
+			ends = append(ends, time.Now().Add(time.Duration(left)*time.Second))
+		}
+		slices.SortFunc(ends, time.Time.Compare)
+		return ends[len(ends)/2] // a voter that is short of a processor may miss an answer
+	}
+	if over := end(late).Sub(end(first)); over > 2*time.Second {
+		t.Errorf("the voter that applied the grant late gave the lease %v more than the next leader", over)
+	}
+
+	sent := time.Now()
+	s.must(renewOnce(s.within(patience), first, id))
+	if left := s.timeToLive(first, id); left < ttl-1-int64(time.Since(sent)/time.Second) {
+		t.Errorf("the lease has %d s left just after a renewal", left)
 	}
 }
 
@@ -159,4 +206,31 @@ func TestMassExpirySparesLiveLeases(t *testing.T) {
 		s.expect(leaseKey(live), "held", s.Nodes()...)
 		s.revoke(s.Node(0), live)
 	})
+}
+
+// Its timers have stood still, and it finds the calls in its socket before it hears of its successor.
+func TestPausedLeaderOverstatesNoTimeToLive(t *testing.T) {
+	const id, ttl, paused = 1, 600, 6
+	s := start(t, 3)
+	leader, followers := s.roles()
+	s.grant(leader, id, ttl)
+	time.Sleep(time.Second) // past the loans that follow a start
+	leader.Pause()
+	for s.timeToLive(followers[0], id) > ttl-paused {
+		time.Sleep(200 * time.Millisecond)
+	}
+	var queued errgroup.Group
+	for range 50 {
+		queued.Go(func() error {
+			reply, _ := pb.NewLeaseClient(leader.Conn()).LeaseTimeToLive(t.Context(), &pb.LeaseTimeToLiveRequest{ID: id}) // it may refuse
+			if reply.GetTTL() > ttl-paused/2 {
+				return fmt.Errorf("the lease had %d s left, and now has %d s", ttl-paused, reply.TTL)
+			}
+			return nil
+		})
+	}
+	time.Sleep(200 * time.Millisecond)
+	s.SetLinks(followers, []*node{leader}, cluster.Link{Delay: 20 * time.Millisecond})
+	leader.Resume()
+	s.must(queued.Wait())
 }

@@ -65,6 +65,7 @@ type Leases struct {
 	Renewals *Renewals
 	Holders  *Holders
 	TTLs     *TTLs
+	TimeLeft *TimeLeft
 	RollCall *RollCall
 	// Expiry is nil on a read replica.
 	Expiry *Expiry
@@ -75,15 +76,17 @@ func New(o Options) Leases {
 	late := lateness{o.Health, o.Routes}
 	metric.In(o.Metrics).GaugeFunc("swapline_lease_slowdown", "How many times slower than real time leases age, since renewals are late.",
 		func() float64 { return float64(late.slowdown()) })
+	left := &TimeLeft{store: o.Store, peers: o.Peers, health: o.Health}
 	l := Leases{
 		Renewals: newRenewals(o, late),
 		Holders:  &Holders{store: o.Store, peers: o.Peers, member: o.Node != nil, lateness: late, came: wait.NewSignal()},
 		RollCall: &RollCall{peers: o.Peers, readReplicas: o.ReadReplicas},
-		TTLs:     &TTLs{store: o.Store, leader: o.Leader, reads: o.Reads, migration: o.Migration},
+		TTLs:     &TTLs{store: o.Store, leader: o.Leader, reads: o.Reads, migration: o.Migration, left: left},
+		TimeLeft: left,
 	}
 	if o.Node != nil {
 		l.Expiry = newExpiry(o, late, l.Holders, l.RollCall)
-		l.TTLs.timers = l.Expiry.Timers
+		left.timers = l.Expiry.Timers
 	}
 	return l
 }

@@ -12,6 +12,8 @@ const (
 	blindBeats = 7
 	// leaderTimeout is how long TimeToLive looks for a leader: about as long as a read does.
 	leaderTimeout = 220 * time.Millisecond
+	// timeLeftTimeout, plus a round trip, is how long it waits for another voter's timer. A relay is asked only later.
+	timeLeftTimeout = 50 * time.Millisecond
 
 	// holdersPeriod is how often a replica says that holders are queueing at it.
 	holdersPeriod = 200 * time.Millisecond

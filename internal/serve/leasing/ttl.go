@@ -15,7 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/refusal"
-	"github.com/swapline/swapline/internal/serve/lease"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -26,10 +25,10 @@ type TTLs struct {
 	leader    *leader.Caller
 	reads     *read.Reader
 	migration Migration
-	timers    *lease.Timers // nil on a read replica
+	left      *TimeLeft
 }
 
-// TimeToLive asks the leader, since only its timers count. The lease's keys are an ordinary read, charged to the claim of ctx.
+// TimeToLive asks the leader, which ends leases. The lease's keys are an ordinary read, charged to the claim of ctx.
 func (t *TTLs) TimeToLive(ctx context.Context, c state.Credential, req *pb.LeaseTimeToLiveRequest) (proto.Message, error) {
 	if reply, taken, err := t.migration.Forward(ctx, c, req); taken {
 		return reply, err
@@ -63,9 +62,10 @@ func (t *TTLs) timeToLive(ctx context.Context, c state.Credential, req *pb.Lease
 			reply, err := t.reads.ReadAfter(ctx, round, c, req)
 			result = state.Result{Index: t.store.Applier.Applied(), Reply: reply, Err: refusal.AsStatus(err)}
 			if reply, ok := result.Reply.(*pb.LeaseTimeToLiveResponse); ok && reply.TTL > 0 {
-				if left, timed := t.timers.Remaining(req.ID); timed {
-					reply.TTL = min(reply.TTL, int64(left/time.Second))
-				}
+				reply.TTL = int64(t.left.least(ctx, req.ID, time.Duration(reply.TTL)*time.Second) / time.Second)
+			}
+			if ctx.Err() != nil || !t.leader.Leading() { // then the next leader's timer may have been left out
+				return state.Result{}, raftnode.ErrNotLeader
 			}
 			return result, nil
 		},
