@@ -37,6 +37,7 @@ Model-run tests of the fourth release left guesses from reading, and things that
 - [A repeated Lock call leaves its key](../bugs/client-libraries/retried-lock-waiter-keeps-its-key.md).
 - [Health watches need no credential and almost no charge](../bugs/memory-budget/health-watches-use-up-the-budget.md).
 - [A restore takes two archives of one cluster for one history](../bugs/going-back/two-archives-across-a-rollback.md).
+- [TimeToLive overstates around a change of leader](../bugs/cut-off-replicas/time-to-live-overstates.md).
 - [Orders are not logged](../bugs/surroundings/orders-are-not-logged.md).
 
 Three messages were also corrected: a backup's refusal advised copying only the storage file, a partial replica blamed an upgrade for an upstream with no file, and a repeated forced promotion advised `accept`.
@@ -58,7 +59,6 @@ Three messages were also corrected: a backup's refusal advised copying only the 
 | Lead | Could be |
 |---|---|
 | An emptied archiving replica gets a gap under a sole voter with `--fan-out 1`, or beside a large file | A gap, which is reported |
-| TimeToLive overstates by under 1 s just after a change of leader | A wrong answer |
 | Before a cut, the replies of writes that etcd carries out are outside the memory budget | Memory |
 | A silent old voter holds a switch of regions for 30 s, where the manual says 10 s | Time |
 | `revert` gives a listing 10 s for each chunk | A failed command, past tens of millions of keys |

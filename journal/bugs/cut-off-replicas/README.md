@@ -31,3 +31,4 @@
 | [departed-programs-hid-an-outage](departed-programs-hid-an-outage.md) | Connections that had gone hid an outage from the automatic hold | open in part |
 | [pause-passes-for-a-longer-path](pause-passes-for-a-longer-path.md) | A peer's pause passed for distance, and a cut just after it cost leases | fixed |
 | [last-beat-excuses-a-cut-for-ever](last-beat-excuses-a-cut-for-ever.md) | A read replica that was cut off while the voters were late never sent its holders away | fixed |
+| [time-to-live-overstates](time-to-live-overstates.md) | TimeToLive promised time that the next leader did not give | fixed |

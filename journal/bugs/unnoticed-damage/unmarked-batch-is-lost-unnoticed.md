@@ -32,6 +32,22 @@ No other way exists. After one sync, a disk that lost the batch equals one whose
 The exception stays: such a batch holds no write, and the rule on proving a disk covers its loss.
 
 **Left.** `TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease` still lost a lease in 4 of 8 runs. A keep-alive is applied after the writes before it, so it cannot pass their mark.
-By reasoning, giving writes batches of their own would not help: a keep-alive then waits for three batches. Not tried: the leader could put keep-alives first in each batch, and voters could acknowledge that part before the mark.
+By reasoning, giving writes batches of their own would not help: a keep-alive then waits for three batches.
+
+**A try that failed: keep-alives first.** The leader held proposals during a slow sync, and then proposed the keep-alives first. Voters acknowledged that part before the mark.
+In each run, 12 Go clients kept leases of 8 s beside three writers for 40 or 50 s, with syncs of 2.3 s.
+
+| Build | Leases given up |
+|---|---|
+| f7ed10af | 85 of 120 |
+| Without the change | 68 of 168 |
+| Holding once the voters report slow syncs | 10 of 24 |
+| The same, and marking every batch at once | 30 of 84 |
+| Holding once the leader's own sync has taken 50 ms, and marking at once | 25 of 48 |
+| Only marking at once | 35 of 84 |
+
+Without the change, every loss that was timed came in the first 10 s, probably before the voters' reports could help. Holding sooner moved the losses later, and made writes slower.
+The likely reason is that the voters' batches do not begin together, so a follower takes the write in a later sync. None of it was kept.
+Under this load f7ed10af is no better. With syncs of 1.7 s it gave up none of 72, against 2 of 72, and with 1.9 s, 2 of 36 against 1.
 
 **Tests.** `TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside` (lab/crashtest), `TestAWriteWaitsForItsMarkAndAKeepAliveOnlyForThoseBeforeIt` (raftnode).
