@@ -54,6 +54,7 @@ func (r *Replica) wireNetwork() {
 			return peer.Identity{Cluster: id.Cluster, Member: id.Member}
 		},
 		Version:         r.store.Version,
+		HearVersion:     r.store.HearVersion,
 		ElectionTimeout: c.ElectionTimeout,
 		ServerTLS:       c.PeerServerTLS, ClientTLS: c.PeerClientTLS, Certificates: c.PeerCertificates,
 		LocalUser: c.PeerLocalUser, Authorities: c.Authorities, Logger: c.Logger, Metrics: c.Metrics,

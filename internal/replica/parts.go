@@ -59,7 +59,7 @@ func (r *Replica) Verdict() *health.Verdict { return r.monitor.Verdict() }
 func (r *Replica) ElectingWithin(d time.Duration) bool { return r.monitor.ElectingWithin(d) }
 
 // Version returns a version that the cluster has reached.
-func (r *Replica) Version() compat.Version { return r.store.Version() }
+func (r *Replica) Version() compat.Version { return r.store.VersionForClients() }
 
 // PinLocal pins whatever state is here, however old.
 func (r *Replica) PinLocal() *backend.View { return r.store.Backend.Pin() }

@@ -30,6 +30,12 @@ func (n *Network) versionFor(opening hello) compat.Version {
 	return version
 }
 
+func (n *Network) hearVersion(theirs compat.Version, self, from Identity) {
+	if n.options.HearVersion != nil && self.Cluster != 0 && from.Cluster == self.Cluster {
+		n.options.HearVersion(theirs)
+	}
+}
+
 // refusesVersion reports whether h is the answer of a build that lacks even compat.Oldest. That reads no
 // further than the version, and so cannot name the dialler.
 func (h hello) refusesVersion(theirs, ours compat.Version, opening hello) bool {

@@ -69,6 +69,8 @@ type Store struct {
 
 	identityMu wait.Mutex // orders updates
 	identity   atomic.Pointer[datadir.Identity]
+
+	heardVersion atomic.Uint32 // the highest that a peer has stated
 }
 
 // blankNote marks a log as ours. A log without a note has just been created,

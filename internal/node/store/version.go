@@ -12,6 +12,22 @@ import (
 // of the views, whose own version [state.ClusterVersion] gives.
 func (s *Store) Version() compat.Version { return s.Identity().Version.OrFirst() }
 
+// HearVersion takes the version of a peer of this cluster.
+func (s *Store) HearVersion(v compat.Version) {
+	for heard := s.heardVersion.Load(); uint32(v) > heard && !s.heardVersion.CompareAndSwap(heard, uint32(v)); {
+		heard = s.heardVersion.Load()
+	}
+}
+
+// VersionForClients is the version by which clients' calls are passed on. A replica takes
+// them while it fetches its first file, and has only its peers' word until then.
+func (s *Store) VersionForClients() compat.Version {
+	if s.Applier.Applied() > 0 {
+		return s.Version()
+	}
+	return max(s.Version(), compat.Version(s.heardVersion.Load()))
+}
+
 // NoteVersion closes the disk to builds older than v. It comes before the
 // storage file holds anything of that version.
 func (s *Store) NoteVersion(v compat.Version) error {

@@ -16,7 +16,7 @@ const wholeWork = 16 * state.LongWork
 // StoreFile is the [File] of a running replica.
 type StoreFile struct{ Store *store.Store }
 
-func (f StoreFile) Version() compat.Version { return f.Store.Version() }
+func (f StoreFile) Version() compat.Version { return f.Store.VersionForClients() }
 
 // Weigh also checks the command. Once it is in the log, every replica has to apply it, at
 // every start until it has. Each replica on the way to the leader judges by its own file.

@@ -39,7 +39,7 @@ func (r *Requests) Commit(ctx context.Context, c state.Credential, req proto.Mes
 	if err != nil {
 		return nil, err
 	}
-	version := r.Store.Version().OrOldest()
+	version := r.Store.VersionForClients().OrOldest()
 	command.Bound(version)
 	txn, isTxn := req.(*pb.TxnRequest)
 	if isTxn && version >= compat.Fifth {
