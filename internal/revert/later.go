@@ -23,14 +23,14 @@ type laterChanges struct {
 
 	mu      sync.Mutex
 	moved   sync.Cond
-	keys    map[string]bool
-	through int64  // the revision up to which keys is complete
-	settled []byte // nobody will ask about this key, or a lower one
+	keys    map[string]int64 // the revision of each one's first change
+	through int64            // the revision up to which keys is complete
+	settled []byte           // nobody will ask about this key, or a lower one
 	ended   error
 }
 
 func newLaterChanges(conn grpc.ClientConnInterface, p Plan) *laterChanges {
-	l := &laterChanges{client: pb.NewWatchClient(conn), prefix: p.Prefix, keys: map[string]bool{}, through: p.Seen}
+	l := &laterChanges{client: pb.NewWatchClient(conn), prefix: p.Prefix, keys: map[string]int64{}, through: p.Seen}
 	l.moved.L = &l.mu
 	return l
 }
@@ -94,22 +94,22 @@ func (l *laterChanges) note(response *pb.WatchResponse) {
 	}
 	for _, event := range response.Events {
 		l.through = max(l.through, event.Kv.ModRevision-1) // its own may go on in the next fragment
-		if bytes.Compare(event.Kv.Key, l.settled) > 0 {
-			l.keys[string(event.Kv.Key)] = true
+		if bytes.Compare(event.Kv.Key, l.settled) > 0 && l.keys[string(event.Kv.Key)] == 0 {
+			l.keys[string(event.Kv.Key)] = event.Kv.ModRevision
 		}
 	}
 	l.moved.Broadcast()
 }
 
-// split waits until it knows of every change up to a revision, and sorts changes by whether their keys have had one.
-func (l *laterChanges) split(changes []*Change, revision int64) (untouched, touched []*Change, _ error) {
+// split waits until it knows of every change up to a revision, and sorts changes by whether their keys are known to have had one before limit.
+func (l *laterChanges) split(changes []*Change, revision, limit int64) (untouched, touched []*Change, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.through < revision && l.ended == nil {
 		l.moved.Wait()
 	}
 	for _, c := range changes {
-		if l.keys[string(c.Key())] {
+		if first := l.keys[string(c.Key())]; first != 0 && first < limit {
 			touched = append(touched, c)
 		} else {
 			untouched = append(untouched, c)

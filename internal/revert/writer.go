@@ -3,6 +3,7 @@ package revert
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"sync"
 
@@ -61,9 +62,9 @@ func (w *writer) settle(ctx context.Context, changes []Change) error {
 
 // untouched returns the changes whose keys are still as they were at Plan.Seen, at a revision or later. It settles the others.
 func (w *writer) untouched(ctx context.Context, changes []*Change, revision int64) ([]*Change, error) {
-	untouched, touched, err := w.later.split(changes, revision)
+	untouched, touched, err := w.later.split(changes, revision, math.MaxInt64)
 	for i := 0; err == nil && i < len(touched); i++ {
-		err = w.explain(ctx, touched[i], nil)
+		err = w.explain(ctx, touched[i])
 	}
 	return untouched, err
 }
@@ -116,12 +117,12 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 	case err != nil || len(changes) == 0:
 		return err
 	case len(changes) == 1:
-		return w.explain(ctx, changes[0], reply)
+		return w.review(ctx, changes[0], reply, reply.Header.GetRevision())
 	case len(reply.Responses) != len(changes):
 		return errors.New("the server's reply does not match the transaction")
 	default:
 		for i, c := range changes {
-			if err := w.explain(ctx, c, reply.Responses[i].GetResponseTxn()); err != nil {
+			if err := w.review(ctx, c, reply.Responses[i].GetResponseTxn(), reply.Header.GetRevision()); err != nil {
 				return err
 			}
 		}
@@ -185,12 +186,28 @@ func (w *writer) try(ctx context.Context, changes []*Change) (*pb.TxnResponse, e
 	return reply, err
 }
 
-// explain looks at a key that has changed, unless the outcome is a success.
-// It may be as wanted already, after a try whose reply was lost or an earlier run of the same plan.
-func (w *writer) explain(ctx context.Context, c *Change, outcome *pb.TxnResponse) error {
-	if outcome.GetSucceeded() {
+// review takes one key's outcome in a transaction. A key that it has recreated may have been
+// created and deleted before the watch told of that, and then the deletion must stand.
+func (w *writer) review(ctx context.Context, c *Change, outcome *pb.TxnResponse, revision int64) error {
+	if !outcome.GetSucceeded() {
+		return w.explain(ctx, c)
+	}
+	if c.Action() != Recreate {
 		return nil
 	}
+	_, touched, err := w.later.split([]*Change{c}, revision-1, revision)
+	if len(touched) == 0 {
+		return err
+	}
+	c.Skip = ChangedMeanwhile
+	recreation := Change{Seen: &mvccpb.KeyValue{Key: c.Key(), ModRevision: revision}}
+	_, err = call(ctx, w.kv.Txn, recreation.undoing())
+	return err
+}
+
+// explain looks at a key that has changed.
+// It may be as wanted already, after a try whose reply was lost or an earlier run of the same plan.
+func (w *writer) explain(ctx context.Context, c *Change) error {
 	reply, err := call(ctx, w.kv.Range, &pb.RangeRequest{Key: c.Key()})
 	var now *mvccpb.KeyValue
 	if len(reply.GetKvs()) > 0 {
