@@ -131,7 +131,7 @@ func (r *Replica) NewTokenKeeper(ttl time.Duration) *token.Keeper {
 		wall = func() time.Time { return trouble.Wall().Add(clockError()) }
 	}
 	keeper := token.NewKeeper(token.Options{
-		TTL: ttl, Pin: r.store.Backend.Pin, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: wall,
+		TTL: ttl, Pin: r.store.Backend.Pin, Version: r.Version, CaughtUp: r.reads.CaughtUp, Commit: r.writes.Commit, Wall: wall,
 		Member: func() uint64 { return r.store.Identity().Member }, Borrow: r.leases.Holders.BorrowToken, Proofs: r.proofs,
 	})
 	r.tokens.Store(keeper)

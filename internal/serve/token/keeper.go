@@ -43,6 +43,8 @@ type Options struct {
 	TTL    time.Duration
 	Pin    func() *backend.View
 	Member func() uint64
+	// Version is the cluster's, which a file that is still blank does not give.
+	Version func() compat.Version
 	// CaughtUp reports whether the file has been up to date since the start.
 	CaughtUp func() bool
 	Commit   func(context.Context, state.Command) state.Result
@@ -129,7 +131,7 @@ func (k *Keeper) openOrBorrow(ctx context.Context, claim, password string, forei
 
 func (k *Keeper) prove(ctx context.Context, claim, password string, foreign bool) string {
 	view := k.opts.Pin()
-	if version, _ := state.ClusterVersion(view); version < compat.Fifth {
+	if k.opts.Version() < compat.Fifth {
 		defer view.Release()
 		return auth.Prove(view, claim, password)
 	}
