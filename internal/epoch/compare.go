@@ -146,11 +146,15 @@ func LostIn(own, other History) uint64 {
 
 // OverruledIn is LostIn where own went on in the shared epoch, yet had its next leader after the other's.
 // Its further entries may be a failed leader's last, which the other overruled, and which a revert has brought back.
+// Before version 4 no clock orders two leaders, so a fork from then counts unless own went on, or the other is still that old.
 func OverruledIn(own, other History) uint64 {
 	at := ForkPoint(own, other)
 	shared, theirs, next := own.At(at), other.At(at), own.begunBy(at)
 	if shared.First < at && theirs.ID != 0 && next < len(own.Epochs) && theirs.Opened < own.Epochs[next].Opened {
 		return shared.First
+	}
+	if at != 0 && theirs.ID == 0 && shared.First == at && len(other.Digests.Sums) > 0 {
+		return own.At(at - 1).First
 	}
 	return 0
 }

@@ -17,3 +17,23 @@ func TestARevivedEndOfALogHidesNoLoss(t *testing.T) {
 		t.Errorf("the side with the earlier leader has lost entries at %d", got)
 	}
 }
+
+func TestAForkFromBeforeEpochsHadIDsShowsALoss(t *testing.T) {
+	upgraded := Digests{Sums: make([]Digest, 1)}
+	ledFrom := func(first, term uint64, digests Digests) History {
+		return History{Epochs: []Epoch{{First: 2, Term: 2}, {First: first, Term: term}}, Committed: 30, Last: 30, Digests: digests}
+	}
+	for name, c := range map[string]struct {
+		other History
+		want  uint64
+	}{
+		"the other went on further":     {ledFrom(20, 4, upgraded), 2},
+		"both left the epoch together":  {ledFrom(10, 4, upgraded), 2},
+		"the other cut the epoch short": {ledFrom(5, 4, upgraded), 0},
+		"the other has yet to upgrade":  {ledFrom(20, 4, Digests{}), 0},
+	} {
+		if got := OverruledIn(ledFrom(10, 3, upgraded), c.other); got != c.want {
+			t.Errorf("%s: a loss after the epoch at %d, want %d", name, got, c.want)
+		}
+	}
+}

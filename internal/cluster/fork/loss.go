@@ -62,7 +62,7 @@ func (e *Examiner) hearFellow(own, fellow side) {
 		if err := e.endStandoff(fellow.Loss.Past); err != nil {
 			e.Stop(err)
 		}
-	case fellow.Loss.Open() && own.History.At(fellow.Loss.Shown).ID != 0:
+	case fellow.Loss.Open() && own.History.At(fellow.Loss.Shown).First != 0:
 		e.standOffOver(fellow.Loss.Shown, fellow.Rivals)
 	}
 }
