@@ -120,7 +120,8 @@ func (o *Outpost) object(ctx context.Context) {
 		switch {
 		case !a.inCluster() && !a.hasData():
 			taken = a.placesOf([]state.Member{{Name: a.Name, PeerURLs: []string{a.url}}}, voters)
-		case a.foundedEmptyBeside(id.Cluster) && !a.predates(id.Met.At):
+		// An older cluster has taken nobody's place, unless it is this store's own, and so was rolled back to before a restore.
+		case a.foundedEmptyBeside(id.Cluster) && (!a.predates(id.Met.At) || a.Store != 0 && a.Store == o.store.StoreID()):
 			taken = a.placesOf(a.Founding.Members, voters)
 		}
 		for _, m := range taken {
