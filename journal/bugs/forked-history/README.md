@@ -40,3 +40,5 @@
 | [lone-member-behind-a-revived-log](lone-member-behind-a-revived-log.md) | A lone member did not stop voters that had revived the end of a log | open in part |
 | [accepted-loss-stops-later-voters](accepted-loss-stops-later-voters.md) | An accepted loss stopped later voters again | fixed |
 | [reverted-voter-on-the-third-release](reverted-voter-on-the-third-release.md) | A reverted voter that still runs the third release loses a write | open |
+| [revert-to-before-an-upgrade](revert-to-before-an-upgrade.md) | Voters that were reverted to before their upgrade served on when shown their loss | fixed |
+| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | open in part |

@@ -26,3 +26,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [advice-drops-the-writes-since-the-cut](advice-drops-the-writes-since-the-cut.md) | The advice for a disk from before the cut dropped all later writes | fixed |
 | [archive-of-a-migration](archive-of-a-migration.md) | `--until REVISION` gave an earlier revision from before a cut | fixed |
 | [two-archives-across-a-rollback](two-archives-across-a-rollback.md) | A restore took two archives of one cluster for one history | fixed |
+| [revert-behind-a-passing-key](revert-behind-a-passing-key.md) | A revert put back a key that was created and deleted just ahead of it | open in part |

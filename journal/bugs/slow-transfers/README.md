@@ -14,3 +14,4 @@
 | [partial-replica-never-gets-its-file](partial-replica-never-gets-its-file.md) | A partial replica's transfer was abandoned, and retried from its dead view for ever | fixed |
 | [file-holds-up-its-feeds-beats](file-holds-up-its-feeds-beats.md) | A read replica left its upstream because the file held up the feed's beats | fixed |
 | [blank-replica-acts-as-version-1](blank-replica-acts-as-version-1.md) | A replica that was fetching its first file acted as in cluster version 1 | fixed |
+| [blank-replica-issues-no-proofs](blank-replica-issues-no-proofs.md) | A replica that was fetching its first file issued tokens with no proof | fixed |
