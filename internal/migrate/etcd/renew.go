@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -20,17 +22,50 @@ const (
 	aloneAtOnce = 128
 )
 
-var errOverdue = errors.New("etcd holds the keep-alive of an overdue lease until it has revoked the lease")
+var (
+	errOverdue = errors.New("etcd holds the keep-alive of an overdue lease until it has revoked the lease")
+	// errDark has the code on which [Cluster.use] leaves a member.
+	errDark = status.Error(codes.Unavailable, "a member of etcd has fallen silent")
+)
 
 // Renew sends keep-alives, and returns the TTL that answers each. An overdue lease gets 0, though it may yet live.
 func (c *Cluster) Renew(ctx context.Context, ids []int64) ([]int64, error) {
 	ttls, streams := make([]int64, len(ids)), min((len(ids)+keepAlivesOnStream-1)/keepAlivesOnStream, callsAtOnce)
 	return ttls, askEach(ctx, streams, func(ctx context.Context, i int) error {
 		from, to := i*len(ids)/streams, (i+1)*len(ids)/streams
-		return c.use(ctx, func(ctx context.Context, m *member) error {
-			return c.renewPastOverdue(ctx, m, ids[from:to], ttls[from:to])
-		})
+		renew := func(ctx context.Context, m *member) error {
+			return c.renewUnlessDark(ctx, m, ids[from:to], ttls[from:to])
+		}
+		err := c.use(ctx, renew)
+		for errors.Is(err, errDark) {
+			clear(ttls[from:to])
+			err = c.use(ctx, renew)
+		}
+		return err
 	})
+}
+
+// renewUnlessDark gives up on a member that sends nothing, even to the question whether a lease is overdue, while another answers.
+func (c *Cluster) renewUnlessDark(ctx context.Context, m *member, ids, ttls []int64) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	for _, other := range c.members {
+		if other == m {
+			continue
+		}
+		go func() {
+			for before := m.received.Load(); wait.Sleep(ctx, 3*overduePause); before = m.received.Load() {
+				if m.received.Load() == before && c.greet(needingLeader(ctx), other) == nil && m.received.Load() == before {
+					giveUp(errDark)
+				}
+			}
+		}()
+	}
+	err := c.renewPastOverdue(ctx, m, ids, ttls)
+	if err != nil && errors.Is(context.Cause(ctx), errDark) {
+		return errDark
+	}
+	return err
 }
 
 // renewPastOverdue gives each keep-alive that waits behind an overdue lease's a stream of its own.
