@@ -52,3 +52,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [login-hangs-at-a-cut-off-replica](login-hangs-at-a-cut-off-replica.md) | Before the cut, a login waited 7 s at a replica that was cut off | fixed |
 | [reads-take-no-relay](reads-take-no-relay.md) | Before the cut, no read went round a broken link to the leader | fixed |
 | [nameless-login](nameless-login.md) | A login with no name is not checked by etcd | not a bug |
+| [dark-follower-costs-leases](dark-follower-costs-leases.md) | A follower of etcd that went dark cost the fleet its short leases | fixed |
