@@ -140,7 +140,7 @@ func cardsOf(replies []reply) []card {
 }
 
 func (a *Agent) ask(ctx context.Context, m state.Member) (card, error) {
-	return a.askWithin(ctx, cardTimeout, m, a.greeting())
+	return a.askWithin(ctx, cardTimeout, m, a.greeting(m))
 }
 
 func (a *Agent) askWithin(ctx context.Context, limit time.Duration, m state.Member, request []byte) (_ card, err error) {

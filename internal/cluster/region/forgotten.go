@@ -1,13 +1,15 @@
 package region
 
 // A voter that is reverted to before the registration knows of no standby. It asks the replicas in its settings
-// as it starts, and later any member of a promoted cluster that calls. One that has unregistered its standby also knows
+// as it starts, and later any member of the new primary that calls. One that has unregistered its standby also knows
 // of none, and must not yield. That one has every entry which the promoted cluster was founded from.
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -20,8 +22,9 @@ const (
 )
 
 // greeting returns the body of an ordinary call for a card.
-func (a *Agent) greeting() []byte {
-	if _, promoted := a.known().LastTakeover(); !promoted || a.Node == nil {
+func (a *Agent) greeting(to state.Member) []byte {
+	regions := a.known()
+	if _, promoted := regions.LastTakeover(); a.Node == nil || !promoted && !lists(regions.Standby.Replicas, to.PeerURLs) {
 		return nil
 	}
 	return []byte(askBackAt + a.PeerURLs[0])
@@ -39,19 +42,40 @@ func (a *Agent) inheritance() []byte {
 
 // recall returns why a member must yield to replicas that its record lacks, if it must.
 func (a *Agent) recall(ctx context.Context, urls ...string) error {
-	// One of several voters heals from its fellows, which may have unregistered the standby since.
-	if members, _, err := a.Store.Members(); err != nil || len(replicasOf(members)) != 1 || a.Store.Identity().Cluster == 0 {
+	members, _, err := a.Store.Members()
+	if err != nil || a.Store.Applier.Applied() == 0 || a.Store.Identity().Cluster == 0 {
 		return err
 	}
 	replies := a.poll(convert(urls, func(url string) state.Member { return state.Member{PeerURLs: []string{url}} }),
 		func(m state.Member) (card, error) { return a.askWithin(ctx, cardTimeout, m, []byte(tellInheritance)) })
-	return patrol{a}.judge(those(cardsOf(replies), a.hasForgotten))
+	why := patrol{a}.judge(those(cardsOf(replies), a.hasForgotten))
+	if why == nil || errors.Is(why, raftnode.ErrRemoved) || a.mostHaveForgotten(ctx, members) {
+		return why
+	}
+	return nil // it heals from its fellows, which may have unregistered the standby since
+}
+
+// mostHaveForgotten reports whether most voters know no more of the regions than this one, or have yielded, and none that answers knows more.
+func (a *Agent) mostHaveForgotten(ctx context.Context, members []state.Member) bool {
+	id, voters, alike := a.Store.Identity(), those(members, func(m state.Member) bool { return !m.Learner }), 1
+	for _, c := range a.survey(ctx, those(voters, func(m state.Member) bool { return m.ID != id.Member })) {
+		switch fellow := c.Cluster == id.Cluster && c.Applied > 0; {
+		case fellow && c.Regions.Serial > id.Regions.Serial:
+			return false
+		case fellow || c.Regions.Replaced(id.Cluster):
+			alike++
+		}
+	}
+	return isMajority(alike, state.Region{Replicas: voters})
 }
 
 // hasForgotten reports whether the card's record lists this replica, and comes from entries that this disk lacks.
 func (a *Agent) hasForgotten(c card) bool {
 	if !registers(c.Regions, a.PeerURLs...) {
 		return false
+	}
+	if c.Cluster == a.Store.Identity().Cluster {
+		return c.Regions.Serial > a.known().Serial
 	}
 	inherited, err := epoch.Decode(c.Inherited)
 	if err != nil {

@@ -80,3 +80,59 @@ func TestOneRevertedVoterOfThreeYieldsToNoUnregisteredStandby(t *testing.T) {
 		r.read(saved, east...)
 	})
 }
+
+// Promises: region-2, fork-5.
+func TestVotersThatAreAllRevertedToBeforeTheirStandbyGiveWayToIt(t *testing.T) {
+	for name, story := range map[string]struct{ forced, hadAStandby, cutOff bool }{
+		"switched":                  {},
+		"switched, and cut off":     {cutOff: true},
+		"switched, and between two": {hadAStandby: true},
+		"forced":                    {forced: true},
+		"forced, and cut off":       {forced: true, cutOff: true},
+		"forced, and between two":   {forced: true, hadAStandby: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSeeded(t, 1, 3, 1, func(o operator) {
+				r := o.layOutRegions()
+				r.install(torture.Load{})
+				east, west := r.primary.machines, r.standby.machines
+				if story.hadAStandby {
+					r.register()
+					r.order(east, region.Order{Verb: region.Unregister, Region: r.standby.name})
+				}
+				r.writeEverywhere()
+				var reverts []func() error
+				for _, m := range east {
+					reverts = append(reverts, m.picture().RollBack)
+				}
+				r.register()
+				if kept := r.writeEverywhere(); story.forced {
+					r.crash(east...)
+					r.force(r.standby, west)
+					r.requireTakeover(west[0], kept, kept.revision)
+				} else {
+					r.promote()
+					r.awaitRest()
+					r.crash(east...)
+				}
+				saved := r.write(west[0])
+
+				for i, m := range east {
+					r.must(reverts[i]())
+					m.counters.empty()
+				}
+				if story.cutOff {
+					r.link(cluster.Link{Cut: cluster.Reset})
+				}
+				r.start(east...)
+				if story.cutOff {
+					r.write(east[0])
+					r.link(cluster.Link{Delay: betweenRegions})
+					time.Sleep(yieldTime)
+				}
+				r.read(saved, east...)
+				r.read(r.write(east[0]), west...)
+			})
+		})
+	}
+}
