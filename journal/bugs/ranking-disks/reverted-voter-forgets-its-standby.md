@@ -13,7 +13,7 @@ It yields if their cluster has replaced its own, lists it, and was founded from 
 
 Without the last condition, a primary that has unregistered its standby would yield too. Replicas of the fourth release do not say what they were founded from, and give no URL. A voter yields to those only at a start, and if it has never had a standby.
 
-**A first fix went too far.** It held for any voter, and a model-run test had one of three leave a sound primary for a standby that had been unregistered. It now holds only for a disk that lists one voter.
+**A first fix went too far.** It held for any voter, and a model-run test had one of three leave a sound primary for a standby that had been unregistered. It now holds only if [most voters were reverted](../stale-membership/reverted-voters-forget-their-standby.md).
 
 **Cost.** A voter with a `region` and no standby starts up to 1 s later if a replica in its `follow` is silent. A card has one more field.
 

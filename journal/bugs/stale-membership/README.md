@@ -23,3 +23,4 @@
 | [turning-back-doubts-an-absent-voter](turning-back-doubts-an-absent-voter.md) | A voter that was down while a switch was turned back gave up its disk | fixed |
 | [voters-on-rotated-volumes-stay-down](voters-on-rotated-volumes-stay-down.md) | Voters on rotated volumes stayed down | fixed |
 | [waiting-voter-is-shown-as-a-learner](waiting-voter-is-shown-as-a-learner.md) | A voter that waited for a majority was shown as a learner | fixed |
+| [reverted-voters-forget-their-standby](reverted-voters-forget-their-standby.md) | Reverted voters of an old primary served beside the new one | fixed |
