@@ -198,6 +198,7 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	adminService{s, logins.gate}.register(registrar)
 	pb.RegisterAuthServer(registrar, logins)
 	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
+	registrar.CountApart(pb.Auth_Authenticate_FullMethodName) // each may wait for a hash
 	s.registerLocks(registrar)
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s, lookouts: newLookouts()})
 }

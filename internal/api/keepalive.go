@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/api/clients"
@@ -54,7 +55,7 @@ const (
 )
 
 // A keepAliveStream sends each keep-alive to the log as it arrives, so that none
-// waits for another's answer. It gives the answers in order, except as mayPass allows.
+// waits for another's answer. It gives the answers in order, except as mayPass and postponeDenial allow.
 type keepAliveStream struct {
 	*server
 	stream          pb.Lease_LeaseKeepAliveServer
@@ -80,6 +81,8 @@ type keepAlive struct {
 	// retried is set once the log has left it unsettled a second time, while the stream's client could renew.
 	retried bool
 	charged bool // set from the start
+	// postponed is set on a denial that has gone to the back of the queue.
+	postponed bool
 }
 
 func (one *keepAlive) await() {
@@ -231,7 +234,7 @@ func (k *keepAliveStream) checkLocally(id int64) credentialState {
 	return vouched
 }
 
-// answer answers up to the first keep-alive that the client may not make.
+// answer answers up to the first keep-alive that ends the stream.
 func (k *keepAliveStream) answer(asked []*keepAlive) error {
 	newest, passing := asked[len(asked)-1].came, false
 	for len(asked) > 0 {
@@ -243,6 +246,10 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 		for next.err == nil && next.ttl == state.Unsettled && !passing {
 			next.err = k.settle(asked)
 			passing = next.ttl == state.Unsettled && k.mayPass()
+		}
+		if k.postponeDenial(next) {
+			asked = asked[1:]
+			continue
 		}
 		if next.err != nil {
 			return next.err
@@ -263,6 +270,17 @@ func (k *keepAliveStream) answer(asked []*keepAlive) error {
 		k.forgetGoneBefore(newest)
 	}
 	return nil
+}
+
+// postponeDenial sends a denied keep-alive to the back of the queue, once, and reports whether it did. A denial ends
+// the stream. etcd's Go client asks again on each new one, and would give up the leases whose answers keep being cut off.
+func (k *keepAliveStream) postponeDenial(one *keepAlive) bool {
+	if one.postponed || !errors.Is(one.err, rpctypes.ErrGRPCPermissionDenied) || !clients.Of(k.call).MatchesKeepAlivesByID {
+		return false
+	}
+	k.asked.Push(&keepAlive{id: one.id, came: one.came, err: one.err, postponed: true, charged: one.charged})
+	one.charged = false
+	return true
 }
 
 // mayPass reports whether keep-alives that stay unsettled go to the back of the queue. A leader of the third release

@@ -119,6 +119,11 @@ func (s *Server) KeyReads(fullMethod string, is func(request []byte) bool) {
 // RefuseWith replaces Options.Refusal for a registered unary method.
 func (s *Server) RefuseWith(fullMethod string, err error) { s.unaryMethod(fullMethod).refusal = err }
 
+// CountApart gives a registered unary method an Options.MaxCalls of its own, so that its waiting calls keep out no others.
+func (s *Server) CountApart(fullMethod string) {
+	s.unaryMethod(fullMethod).running = &gauge{limit: s.calls.limit}
+}
+
 // Writes marks a registered unary method whose calls clients do not repeat. A connection that is short of memory refuses
 // those with a status. It resets the others, which clients report as Unavailable: that does not say that a call had no effect.
 func (s *Server) Writes(fullMethod string) { s.unaryMethod(fullMethod).writes = true }

@@ -94,15 +94,19 @@ func (d *database) awaitRows(want int) {
 	}))
 }
 
+func (s *swap) enableAuthAt(endpoint string) {
+	for _, arguments := range []string{"user add root:secret", "user grant-role root root", "auth enable"} {
+		s.expect("", exec.CommandContext(s.ctx, "etcdctl", strings.Fields("--endpoints "+endpoint+" "+arguments)...))
+	}
+}
+
 // Promises: lock-6.
 func TestPatroni(t *testing.T) {
 	t.Parallel()
 	s := startSwap(t)
 	leader, err := s.Leader(s.ctx)
 	s.check(err)
-	for _, arguments := range []string{"user add root:secret", "user grant-role root root", "auth enable"} {
-		s.expect("", exec.CommandContext(s.ctx, "etcdctl", strings.Fields("--endpoints "+s.victim.ClientURL+" "+arguments)...))
-	}
+	s.enableAuthAt(s.victim.ClientURL)
 	primary := s.startDatabase("a")
 	primary.await("the leader with the lock")
 	standby := s.startDatabase("b")

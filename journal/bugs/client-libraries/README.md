@@ -52,3 +52,4 @@
 | [rolling-restart-fails-stm-with-a-new-token](rolling-restart-fails-stm-with-a-new-token.md) | A rolling restart failed some calls of a Go client that had just logged in | fixed |
 | [etcdctl-watch-ends-when-one-link-is-cut](etcdctl-watch-ends-when-one-link-is-cut.md) | `etcdctl watch` ends when its replica loses the link to the leader | not a bug |
 | [healthy-spare-refuses-serializable-reads](healthy-spare-refuses-serializable-reads.md) | A spare that had caught up refused serializable reads in an outage | fixed for Range |
+| [denied-keep-alive-costs-other-leases](denied-keep-alive-costs-other-leases.md) | One lease that a Go client might not renew cost it its others | fixed |

@@ -12,3 +12,4 @@
 | [logins-pass-one-at-a-time-at-a-lagging-replica](logins-pass-one-at-a-time-at-a-lagging-replica.md) | A lagging replica took logins one at a time, and renewed leases ended | fixed |
 | [wrong-passwords-lock-out-valid-clients](wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in | fixed |
 | [old-login-passes-for-a-lookup](old-login-passes-for-a-lookup.md) | A lagging replica of 9055fe2 answered every login with an empty token | fixed |
+| [waiting-logins-get-reads-refused](waiting-logins-get-reads-refused.md) | Waiting logins got other clients' reads refused | open in part |
