@@ -44,3 +44,5 @@ A model-made reading of the second release's documents found 24 places where two
 | No file has a token | An archive holds tokens | The manual was wrong. An archive has backups and log entries, and neither has had a token since cluster version 3 |
 | A replica heals without an operator | The cluster waits if most disks cannot be trusted | Both hold: healing needs a majority, as the README's limits say |
 | A watch without require-leader goes quiet at a cut-off replica | Go's is moved | The manual: only clients that are not recognised go quiet |
+| `status --check` passes with a minority down | After a reboot, a bare majority waits | The check's job is to fail when no write can commit, and none can in that wait. The manual now names it |
+| etcd's clients work unchanged | A key has a limit that etcd lacks | Both stand: it is a stated limit, and a longer key gets a clear error |
