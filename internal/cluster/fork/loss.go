@@ -68,13 +68,14 @@ func (e *Examiner) hearFellow(own, fellow side) {
 }
 
 // InheritChoice takes over the last loss that a welcome peer knows to be accepted, so that the choice outlasts the members that stood off.
-func (e *Examiner) InheritChoice(accepted uint64) error {
+// The revision past that loss comes with it, as the peer may fail before the cluster has skipped there.
+func (e *Examiner) InheritChoice(accepted uint64, past int64) error {
 	if accepted <= e.Store.Identity().Loss.Accepted {
 		return nil
 	}
 	return e.Store.UpdateIdentity(func(id *datadir.Identity) {
 		if !id.Loss.Open() && accepted > id.Loss.Accepted { // a standoff ends in hearFellow
-			id.Loss.Shown, id.Loss.Accepted = accepted, accepted
+			id.Loss = datadir.Loss{Shown: accepted, Accepted: accepted, Past: past}
 		}
 	})
 }

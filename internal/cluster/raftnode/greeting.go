@@ -36,6 +36,8 @@ type greeting struct {
 	ChangesRole bool `json:",omitempty"`
 	// AcceptedLoss is the last loss of writes that the sender knows an operator to have accepted.
 	AcceptedLoss uint64 `json:",omitempty"`
+	// PastLoss is the revision to which the cluster skips for that loss.
+	PastLoss int64 `json:",omitempty"`
 }
 
 // greetingReply is the answer to a greeting. The sender acts on it, so one on a
@@ -101,7 +103,8 @@ func (g *greeter) greet(ctx context.Context, to peer.Address, hello greeting) (*
 	_ = conn.SetDeadline(time.Now().Add(conn.Stretch(greetingLimit, 3)))
 	hello.CounterReport = n.witness.Report(conn.Remote.Member)
 	hello.History = n.Store.History().Undigested()
-	hello.AcceptedLoss = n.Store.Identity().Loss.Accepted
+	loss := n.Store.Identity().Loss
+	hello.AcceptedLoss, hello.PastLoss = loss.Accepted, loss.Past
 	var answer greetingReply
 	if err = peer.WriteJSON(conn, hello); err == nil {
 		answer, err = peer.ReadJSON[greetingReply](conn)
@@ -194,7 +197,7 @@ func (g *greeter) answer(ctx context.Context, conn *peer.Conn) (greeting, bool) 
 		answer = replyFell
 	case n.inlets.hasTwin(ctx, from, hello):
 		answer = replyTwin
-	case n.forks.InheritChoice(hello.AcceptedLoss) != nil:
+	case n.forks.InheritChoice(hello.AcceptedLoss, hello.PastLoss) != nil:
 		return greeting{}, false // it greets again
 	}
 	err = peer.WriteJSON(conn, answer)

@@ -155,3 +155,59 @@ func TestALoneMemberStopsVotersThatRevivedTheEndOfALog(t *testing.T) {
 	s.expect("saved", "after the rollback", s.Nodes()...)
 	s.kept(lone, "*doubted")
 }
+
+// The voter that was resumed fails before there is a majority. The others hear of the choice from one that never stood off.
+//
+// Promises: fork-9.
+func TestVotersThatHearOfAChoiceAtSecondHandSkipTheLostRevisions(t *testing.T) {
+	s := start(t, 5)
+	voters := slices.Clone(s.Nodes())
+	resumed, absent, heir := voters[0], voters[1:3], voters[3]
+	reader := s.startReader()
+	disks := s.stopAndSave(voters...)
+	s.run(voters...)
+	var lost int64
+	for range lostWrites {
+		lost = s.put(resumed, "saved", "lost")
+	}
+	s.awaitMetric(reader, currentRevision, float64(lost))
+	s.must(reader.Terminate(s.within(patience)))
+	s.KillAll()
+	for _, disk := range disks {
+		s.must(disk.RollBack())
+	}
+	s.run(voters...)
+	s.put(resumed, "saved", "after the rollback")
+	s.converged(voters...)
+	for _, n := range voters[3:] {
+		n.Kill()
+	}
+	s.put(resumed, "saved", "with three voters")
+	s.run(reader)
+	for _, n := range voters[:3] {
+		s.awaitPage(n, "/readyz", lossShown)
+	}
+	reader.Kill()
+	for _, n := range absent {
+		n.Kill()
+	}
+
+	s.acceptLoss(resumed)
+	s.run(heir)
+	s.eventually("the choice is passed on", func() error {
+		id, err := liveDisk(heir).Identity()
+		if err == nil && id.Loss.Accepted == 0 {
+			return errors.New("it is not in the identity")
+		}
+		return err
+	})
+	resumed.Kill()
+	s.run(absent...)
+	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{heir.ClientURL}})
+	s.eventually("the lost revisions are skipped", func() error {
+		if _, err := client.Get(s.within(patience), "saved", clientv3.WithRev(lost)); !errors.Is(err, rpctypes.ErrCompacted) {
+			return errors.Join(errors.New("a lost revision is not compacted"), err)
+		}
+		return nil
+	})
+}
