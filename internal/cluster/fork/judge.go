@@ -71,7 +71,7 @@ func judge(own, other side) outcome {
 
 func (s side) yieldsTo(other side) bool {
 	switch {
-	case epoch.Elder(other.History, s.History): // this history began on a disk that was rolled back
+	case epoch.Elder(other.History, s.History) && !s.mayHaveOverruled(other): // this history began on a disk that was rolled back
 		return other.Working || s.neverKnew(other)
 	case other.Working && !s.Working && !other.neverKnew(s) && !s.canWorkWithout(other): // its own voters have gone on without it
 		return true
@@ -80,6 +80,15 @@ func (s side) yieldsTo(other side) bool {
 	}
 	// Neither is known to be the elder, as at a fork from before the fourth version.
 	return s.alone() && !other.alone() && s.neverKnew(other) || other.Working && other.removed(s) && !s.removed(other)
+}
+
+// mayHaveOverruled reports whether the other side may pass for the elder only because it has revived a failed leader's last entries.
+// Its next leader came after this side's, it has no voter of its own, and this side has a majority or may have one again.
+func (s side) mayHaveOverruled(other side) bool {
+	unknown := func(m state.Member) bool {
+		return !state.Lists(s.Members, m.ID) && !slices.Contains(s.Former.IDs, m.ID)
+	}
+	return epoch.OverruledIn(other.History, s.History) != 0 && !slices.ContainsFunc(other.voters(), unknown) && (s.Working || s.canWorkWithout(other))
 }
 
 // neverKnew reports whether the other member joined only in its own history.

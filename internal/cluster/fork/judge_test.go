@@ -1,11 +1,13 @@
 package fork
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -52,6 +54,11 @@ func TestJudge(t *testing.T) {
 		"nobody has a leader":                    {member(elder, false, 3, 1, 2), member(younger, false, 1, 2, 3), [2]outcome{stay, stay}},
 		"removed voters, reverted together":      {member(elder, true, 1).without(2, 3), member(younger, true, 2, 1, 3), [2]outcome{stay, giveWay}},
 		"removed only by the false history":      {member(elder, true, 3, 1, 2, 4, 5), member(younger, true, 1, 2).without(3), [2]outcome{stay, giveWay}},
+		"revived: the voters have moved":         {member(short, true, 3, 4, 5).without(1, 2), member(long, true, 1, 2, 3), [2]outcome{standOff, standOff}},
+		"revived: they have grown":               {member(short, true, 4, 1, 2, 3, 5), member(long, true, 1, 2, 3), [2]outcome{standOff, standOff}},
+		"revived: they are electing":             {member(short, false, 3, 4, 5).without(1, 2), member(long, true, 1, 2, 3), [2]outcome{stay, stay}},
+		"late leader: a reverted first voter":    {member(long, true, 1, 4, 5), member(short, true, 6, 1, 7), [2]outcome{stay, giveWay}},
+		"late leader: removed voters":            {member(long, true, 1).without(2, 3), member(short, true, 2, 1, 3), [2]outcome{stay, giveWay}},
 		"undated: two majorities":                {member(undated, true, 4, 1, 5), member(alsoUndated, true, 1, 6, 7), [2]outcome{standOff, standOff}},
 		"undated: a stranger with no majority":   {member(undated, true, 1, 4, 5), member(alsoUndated, false, 6, 1, 7), [2]outcome{stay, stay}},
 		"undated: a sole voter":                  {member(undated, true, 4, 1, 5), member(alsoUndated, true, 1), [2]outcome{stay, giveWay}},
@@ -62,6 +69,14 @@ func TestJudge(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
 	}
+}
+
+func TestTheOriginalMajorityOutlastsARevivedLogWithANewVoter(t *testing.T) {
+	var fault error
+	if judge(member(short, true, 3, 4, 5).without(1, 2), member(long, true, 1, 2, 3, 6)) == giveWay {
+		fault = errors.New("the original majority gives way")
+	}
+	knownbug.Fails(t, fault)
 }
 
 func TestNeverDoBothGiveWayOrTwoMajoritiesGoOn(t *testing.T) {
@@ -76,8 +91,11 @@ func TestNeverDoBothGiveWayOrTwoMajoritiesGoOn(t *testing.T) {
 		}
 		return s
 	}
-	for range 20_000 {
+	for i := range 40_000 {
 		a, b := draw(elder, undated), draw(younger, alsoUndated)
+		if i >= 20_000 {
+			a, b = draw(long, long), draw(short, short)
+		}
 		allowed := [][2]outcome{{stay, giveWay}, {giveWay, stay}, {stay, stay}}
 		if a.Working && b.Working {
 			allowed[2] = [2]outcome{standOff, standOff}
