@@ -41,9 +41,10 @@ func (s side) lostIn(other side) uint64 {
 
 // hasTheVotersOf reports whether most of the other member's voters are on this side, and so have forgotten what they committed with it.
 // That holds neither for the strays of a false history, nor for a copy of a member that is here.
+// A sole voter shows nothing: it may be a first voter that was reverted, given a learner, and put right again.
 func (s side) hasTheVotersOf(other side) bool {
 	here := slices.DeleteFunc(other.voters(), func(m state.Member) bool { return !slices.Contains(s.Fellows, m.ID) })
-	return 2*len(here) > len(other.voters()) && !slices.Contains(s.Fellows, other.Member)
+	return len(here) > 1 && 2*len(here) > len(other.voters()) && !slices.Contains(s.Fellows, other.Member)
 }
 
 // standOffOver begins a standoff, unless there is no loss or an operator has put up with it.

@@ -13,6 +13,11 @@ func (s side) beside(linked ...uint64) side {
 	return s
 }
 
+func (s side) learning() side {
+	s.Members[0].Learner = true
+	return s
+}
+
 // The majority has the entries 8 and 9 of the shared epoch, and the lone member has a new leader's there.
 // Either a revert has revived those two, or the lone member's history began on disks that were reverted to before them.
 var (
@@ -32,6 +37,7 @@ func TestALoneMemberShowsALossBehindARevivedEndOfALog(t *testing.T) {
 		"it joined in the lost history":        {member(long, true, 1, 2, 3).beside(2), member(short, false, 4, 1, 2).without(3), shared.First},
 		"a reverted first voter":               {member(long, true, 4, 1, 5).beside(5), member(short, false, 1), 0},
 		"a member that it was given":           {member(long, true, 4, 1, 5).beside(5), member(short, false, 6, 1, 7), 0},
+		"a learner that it was given":          {member(long, true, 1, 4, 5).beside(4, 5), member(short, false, 6, 1).learning(), 0},
 		"the same, with the right volume back": {member(long, true, 1, 4, 5).beside(4, 5), member(short, false, 6, 1), 0},
 		"two of five, reverted to three":       {member(long, true, 3, 1, 2, 4, 5).beside(4, 5), member(short, false, 1, 2, 3), 0},
 		"removed voters, reverted together":    {member(long, true, 1).beside().without(2, 3), member(short, false, 2, 1, 3), 0},
