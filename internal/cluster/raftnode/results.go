@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -86,6 +87,18 @@ func (all *proposals) match(run []apply.Entry, speed *commitSpeed) {
 		}
 		return p.next == p.end()
 	})
+}
+
+// skip ends all of them, as a file with this history replaces the log. Terms never fall along
+// a log, so an entry is refused for certain if the file has a later term at its index or before.
+func (all *proposals) skip(file epoch.History) {
+	for _, p := range *all {
+		for p.next < p.end() && file.At(min(p.next, file.Committed)).Term <= p.term {
+			p.fail(p.next+1, errUnknown)
+		}
+		p.fail(p.end(), ErrNotLeader)
+	}
+	*all = nil
 }
 
 // abandon gives up on all of them.

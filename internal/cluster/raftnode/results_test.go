@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
@@ -21,6 +22,26 @@ func TestAProposalThatWasOverwrittenHereAndWinsElsewhereGetsItsResult(t *testing
 	<-second.complete
 	storetest.Equal(t, "the outcomes", fmt.Sprint(first.results[0].Err, first.results[1].Err, second.results[0].Err), fmt.Sprint(nil, ErrNotLeader, ErrNotLeader))
 	storetest.Equal(t, "entries that still wait", all.entries(), 0)
+}
+
+func TestAFileRefusesOnlyTheProposalsThatItShutsOut(t *testing.T) {
+	file := epoch.History{Epochs: []epoch.Epoch{{First: 5, Term: 2}, {First: 11, Term: 4}}, Committed: 20, Last: 20}
+	for name, c := range map[string]struct {
+		file        epoch.History
+		term, first uint64
+		want        [2]error
+	}{
+		"across the change of leaders": {file, 2, 10, [2]error{errUnknown, ErrNotLeader}},
+		"across the file's end":        {file, 2, 20, [2]error{ErrNotLeader, ErrNotLeader}},
+		"in the file's last term":      {file, 4, 20, [2]error{errUnknown, errUnknown}},
+		"in a forgotten epoch":         {file, 1, 4, [2]error{errUnknown, ErrNotLeader}},
+		"in a file with no epochs":     {epoch.Entry(20, 4, 0), 2, 12, [2]error{errUnknown, errUnknown}},
+	} {
+		p := newProposal(c.term, c.first, 2)
+		(&proposals{p}).skip(c.file)
+		<-p.complete
+		storetest.Equal(t, name, [2]error{p.results[0].Err, p.results[1].Err}, c.want)
+	}
 }
 
 func TestAStampedCommandIsProposedOnlyInItsScope(t *testing.T) {

@@ -209,6 +209,7 @@ func (t *transfer) beginSwap(m *raftpb.Message) {
 	t.accepted, t.staged, t.swapping = t.staged, nil, true
 	n.adoptMembers(t.accepted.members, t.accepted.Mark().Index)
 	n.backlog.handed = t.accepted.Mark().Index
+	n.proposals.skip(t.accepted.history)
 	n.abandonRequests()
 	// The new commit index must not reach the disk beside the old log, whose
 	// last entries may be ones that lost.

@@ -32,3 +32,4 @@
 | [pause-passes-for-a-longer-path](pause-passes-for-a-longer-path.md) | A peer's pause passed for distance, and a cut just after it cost leases | fixed |
 | [last-beat-excuses-a-cut-for-ever](last-beat-excuses-a-cut-for-ever.md) | A read replica that was cut off while the voters were late never sent its holders away | fixed |
 | [time-to-live-overstates](time-to-live-overstates.md) | TimeToLive promised time that the next leader did not give | fixed |
+| [deposed-leader-leaves-writes-in-doubt](deposed-leader-leaves-writes-in-doubt.md) | A deposed leader that swapped in a file left its own writes in doubt | fixed |
