@@ -46,9 +46,32 @@ func TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease(t *testing.T) {
 	for _, disk := range disks {
 		s.must(disk.Set(fault.Plan{}))
 	}
-	var lost error
-	if len(h.lost) > 0 {
-		lost = fmt.Errorf("the holder lost lease %d", <-h.lost)
+	knownbug.FailsAtTimes(t, h.firstLoss())
+}
+
+// The TTL is ten syncs long, but nothing is renewed while the leader tries to hand over, or in the election after it.
+func TestStoppingALeaderOnSlowDisksEndsNoLiveLease(t *testing.T) {
+	const ttl, delay = 5, 500 * time.Millisecond
+	s, setDisks := startOnFaultyDisks(t)
+	leader, followers := s.roles()
+	h := s.holderAt(followers[0], "")
+	h.hold(5, ttl)
+	setDisks(
+		fault.Rule{Step: "log.sync", Action: fault.Slow, Delay: delay},
+		fault.Rule{Step: "log.mark.sync", Action: fault.Slow, Delay: delay},
+	)
+	time.Sleep(ttl * time.Second)
+	t.Logf("loss before the stop: %v", h.firstLoss())
+	s.must(leader.Terminate(s.within(patience)))
+	time.Sleep(ttl * time.Second)
+	setDisks()
+	knownbug.FailsAtTimes(t, h.firstLoss())
+}
+
+// firstLoss names a lease that the client has given up, if there is one.
+func (h *holder) firstLoss() error {
+	if len(h.lost) == 0 {
+		return nil
 	}
-	knownbug.FailsAtTimes(t, lost)
+	return fmt.Errorf("the holder lost lease %d", <-h.lost)
 }
