@@ -4,31 +4,40 @@ As of 2027-01-08. All tests and reviews named here were model-run.
 
 ## Bugs, as of 2027-01-09
 
-Of 91 known cases, 90 have fixes. Left is the dark endpoint, which is argued to be a limit.
-The latest model-run testers made 32 finds, eleven of them faults that fixes had brought. Six are open, in whole or in part. The [known issues](../docs/known-issues.md) have 60 entries, each with a test, and 22 are limits. The later sections here describe the fourth release.
+Losses and wrong answers remain: see the [known issues](../docs/known-issues.md). The latest model-run testers made [eleven finds](reviews/breaking-the-fixes-since-f7ed10af.md#a-fourth-search). Seven are fixed, three in part, and one is open.
 
-**First of all:** the last full run of CI failed two tests. One showed a stale `migrate status`, which is fixed, with no full run since. In the other [a renewed lease of 3 s ended in a stall](bugs/long-commands/renewed-lease-ends-in-a-stall.md). Its cause is not known, and it has no entry in the known issues. The run before it passed whole.
+**No full run of CI has covered the changes since c1fa1fbd.** On that commit CI failed one test, whose [cause is fixed](bugs/client-libraries/node-shut-out-as-the-leader-returns.md). Later fixes ran only the tests near them.
 
-Then, worst first:
+Worst first:
 
-1. **Losses and wrong answers with a fix left to try.**
-   A lone member does not always stop reverted voters. Nobody has tried `epoch.OverruledIn` in `side.lostIn`, where it must not stop a majority over a reverted first voter.
-   A forced promotion still [ranks forked disks by length](bugs/ranking-disks/forked-disks-after-a-compaction.md) after a compaction. [Two older leads](reviews/leads-at-f7ed10af.md#not-tried) on wrong answers are untried.
-2. **Lost leases.** On slow disks a lease of five syncs is lost, which f7ed10af kept. Its fix has a design and no attempt. The automatic hold can still miss part of a Node fleet. Logins wait for a migration's copy below version 5.
-3. **The last checks, on the final build.** A record of requests against every promise. Every case, the older ones too. Upgrades from f7ed10af and 9055fe2 under load, and the data of all four releases. The full load and the three fleets beside f7ed10af.
-4. **No tester has run** [several of the newest fixes](reviews/breaking-the-fixes-since-f7ed10af.md#a-third-search).
-5. **Tests that may be unsteady.** `TestAFailedLeaderCostsASecondAndNoWriteItsOutcome` failed once on a busy machine, and then in none of 31 runs. `TestManyShortLeasesOutlastAJobOnAStarvedLeader` passed 20 of 20, but 3 of 6 with two copies on its cores.
-   `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` and [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md) each failed once on an earlier build. No cause is known for the three single failures.
-   The two floods of nested transactions and `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` failed on cores that they shared with other tests and builds.
-6. **Promises and tests that are weaker than they were.** disk-5 excepts a last batch with no write: marking every batch lost 3 of 9 leases. At version 3, a container's restart counts as a reboot. [Some](reviews/breaking-the-fixes-since-f7ed10af.md#tests-that-are-looser) [tests](reviews/changed-tests-since-b933dafb.md) reach less.
-   After a revert, replicas rejoin only once an operator has chosen a history. A replica that lost its disk must now be given up in a recovery.
+1. **Losses and wrong answers with a fix left to try.** Each takes reverted machines.
+   A lone member does not stop reverted voters if half or fewer of its own are among them. An original majority [still yields](bugs/forked-history/original-majority-yields-to-a-revived-log.md) to a false one that added a voter. The leader's commit index in each epoch might settle both.
+   A revert [from one restore to an earlier](bugs/forked-history/revert-to-before-a-restore.md) passes for a new restore. A forced promotion [ranks forked disks by length](bugs/ranking-disks/forked-disks-after-a-compaction.md) beside f7ed10af, or if one was set aside.
+2. **Lost leases.** [Stopping a leader on slow disks](bugs/slow-or-silent-peers/stopping-a-leader-on-slow-disks.md) has had no attempt, and nor has the hold that misses part of a Node fleet. Three attempts at the lease of five syncs failed.
+3. **No tester has run** a30be261, 2984fe7b, 073615ca, 0018364b, aaf11dfc, 34661282 or 57ff8aa2, nor [some earlier fixes](reviews/breaking-the-fixes-since-f7ed10af.md#a-third-search). aaf11dfc sends writes again, so try it first.
+4. **The last checks.** The cases have not run on the final build. Nor have the timings: the brief's load and the Kubernetes fleet were timed at ee07c37f, the direct fleet at 548362dd, and the proxied fleet never.
+5. **Tests that may be unsteady.** Each of these has failed once, most on busy cores: `TestAFailedLeaderCostsASecondAndNoWriteItsOutcome`, `TestOverloadSparesRaftAndKeepAlives`, `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` and [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md).
+   `TestManyShortLeasesOutlastAJobOnAStarvedLeader`, the floods of nested transactions and `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` fail on shared cores.
+6. **Promises and tests that are weaker than they were.** disk-5 excepts a last batch with no write: marking every batch lost 3 of 9 leases. At version 3, a container's restart counts as a reboot. The limits of writes now name HAProxy's repeats.
+   [Some](reviews/breaking-the-fixes-since-f7ed10af.md#tests-that-are-looser) [tests](reviews/changed-tests-since-b933dafb.md) reach less, as does `renewUntil`. The API tests still repeat a refused login, and the timed switch of regions still runs without jobs.
+   After a revert, replicas rejoin only once an operator has chosen a history. A replica that lost its disk must be given up in a recovery.
 7. **Not attempted.** The limit of 500 ms, lists at a lagging replica, exchanged and copied volumes, and the two ways to stop another store. Calls have no single door, though tests walk every method and page.
-   [Drawing features together](reviews/features-together.md) caught five of ten bugs whose fixes were taken out. CI runs no scenario under the race detector.
+   Simulator seeds 30 and 7048 have no verdict. [Drawing features together](reviews/features-together.md) caught five of ten bugs whose fixes were taken out. CI runs no scenario under the race detector.
 
-Passes over [every retry](reviews/automatic-retries.md), and over [jobs and fast paths](reviews/jobs-and-fast-paths.md), each found one fault by reading. Both fixes have only unit tests. A repeated order for a region can still overrule a contrary one, which has no entry or test.
+### Open bugs with no test
 
-**The cases.** All 91 were run on b933dafb, and 86 passed. The dark endpoint failed, and one timed out on full cores and later passed on idle ones. Three of forced promotions pass only with `--give-up` for the stopped replica, which a review found as strict.
-Since then, the older case `read-replica-misses-events-after-a-neighbours-file` passes only with one `swapline resume` added. Cases that mount a fixed path need a fresh `/run`.
+- `LeaseTimeToLive` misses the timer of a voter that is out of reach, and so can overstate. That is by reading.
+- A deposed leader that swaps leaves a write in doubt if the file may hold it, below version 4, or when a file overtakes the applier.
+- Before a cut, a dark leader of etcd costs short leases, and a lease that was just revoked on etcd itself can get a renewal.
+- Behind HAProxy's `mode http`, a write can apply twice.
+- Below version 5, an empty Txn needs no login, a frozen store takes changes of users, and a restarted leader forgets a hold's end. A token from then, with a backup, allows fast guesses at its password.
+- A revision of over 32 MiB makes a lagging replica act as if cut off. Behind grpc-proxy, a change to one user can end others' watches.
+- Starved voters pass for a full network, and refuse writes.
+
+### The cases
+
+All 173 ran on 548362dd, and 168 passed. The dark endpoint failed, and is argued to be a limit.
+The other four passed on 672de450 in adapted copies: three of forced promotions with `--give-up`, and `read-replica-misses-events-after-a-neighbours-file` with one `swapline resume`. That also skips revisions, which could hide the case's first symptom. Cases that mount a fixed path need a fresh `/run`.
 
 Version 5's lists of lock calls changed their format after 44b830e7, which was never released. Its data does not open.
 

@@ -63,3 +63,18 @@ f7ed10af and ee07c37f ran in turn in the same two ways. No run had a wrong answe
 | Catch-up, s | 7.31, 10.3, 27.9 | 4.47, 13.4, 7.65 |
 
 Both builds varied far more than before, for a cause that is not known, so these runs of the fleet show no difference. In ee07c37f's miss, events were 5 s late before the swap too.
+
+## The direct fleet
+
+f7ed10af and 548362dd ran in turn with `--catch-up 30s --scene direct --seed 45104`. No run had a wrong answer.
+
+| Direct, 250,000 machines | f7ed10af | 548362dd |
+|---|---|---|
+| Held | 0 of 3 | 0 of 3 |
+| Read p99 from the return, ms | 410, 233, 225 | 721, 180, 96 |
+| Write p99 from the return, ms | 983, 754, 541 | 1,540, 201, 111 |
+| Longest read from the return, ms | 892, 457, 449 | 1,160, 316, 222 |
+| Catch-up, s | 12.0, 7.14, 5.96 | 17.4, 6.82, 3.61 |
+| Processor seconds that the host kept waiting | 259, 118, 8 | 164, 28, 4 |
+
+The host grew quieter from run to run, so these show no difference. The proxied fleet and all later fixes were not timed.

@@ -107,3 +107,21 @@ No tester ran the fixes for lossy and slow links, lost votes, late round trips, 
 - A first bootstrap was once not ready in 15 s, when nobody could dial one founder.
 - Read-only transactions beside their client's large puts still got `too many requests`, 2 times in 246.
 - `swapline_archive_lag_seconds` ignores a mirror's lag behind etcd. `snapshot status` can end a span later than `--until TIME` accepts.
+
+## A fourth search
+
+Model-run testers made eleven finds. Two were faults that a fix had brought.
+
+| Part, and build | Finds | What held |
+|---|---|---|
+| The core, c1fa1fbd | 3 | 22 recorded runs: 637,000 writes, 599 faults and about 395 swaps, with no lost write or wrong read. Four alarms were the checker's own mistakes |
+| Clients, c1fa1fbd | 2 | Ten runs under faults, four of them migrations, with about 170,000 replies checked |
+| The operator's tools, c1fa1fbd | 3 | Upgrades from f7ed10af and 9055fe2 under load, and the data of all four releases |
+| Fixes of forks, 36daa805 | 3 | The lone member's fix, in four variants |
+| Fixes of recoveries, 672de450 | A misleading message | 15 forced promotions, 10 switches and 15 restores from two archives |
+| Fixes of leases and blank replicas, 672de450 | 0 | About 33,000 answers of TimeToLive, whose peak rate fell to a half or a third in one run |
+| Fixes of the migration, 672de450 | 0 | Few runs. A dark leader of etcd still cost 42 leases of 360, against 171 before |
+
+Changed tests: `renewUntil` is looser, as it excuses a sync of a third of the TTL that the test itself measures. Its reviewer accepted that, and asked for each excuse to be logged, which is not done.
+`TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway` would pass a broken build if the lead returned half a second later than it at times does.
+The test of a lone member claims less than it did, and that of forked disks in a promotion no longer covers `join.choose`.

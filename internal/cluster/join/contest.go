@@ -25,7 +25,7 @@ import (
 
 const contestAdvice = "To go back to the earlier cluster, stop the empty one, move its data directories away and start its replicas again. " +
 	"To keep the empty one, stop the earlier cluster's members and read replicas for good, and then restart the others. " +
-	"Voters that were rolled back to before a restore or an acceptance count as the empty cluster"
+	"If the voters are back on disks from before a restore or an acceptance, those disks count as the empty cluster, and the restored one as the earlier"
 
 // ErrContested ends a replica's life. Opened again, it refuses clients.
 var ErrContested = errors.New("a replica of an earlier cluster has data that this one lacks")

@@ -12,3 +12,4 @@ A read whose time ran out as the leader came back met a healthy verdict, and got
 **Fix.** The monitor remembers when it last saw most voters with no leader, and the refusal asks whether that was while the read waited.
 
 **Test.** `TestAnElectionIsRememberedOnceTheLeaderIsBack`, and the unchanged test above.
+The script then passed 300 runs of 300. The unit test checks only the monitor, and was never seen to fail.

@@ -14,3 +14,5 @@
 Ordering the two by their first revisions or times would strand read replicas after a restore under a wrong clock. **Not tried:** each founding could list the clusters that it replaces.
 
 **Test.** `TestVotersThatAreRevertedToBeforeARestoreRefuseClients`. `TestVotersThatAreRevertedToAnEarlierRestoreRefuseClients` is expected to fail.
+
+A model-run test of this fix found that the message reads backwards when a restore is abandoned: it calls the restored cluster the earlier one. A last sentence now says so. A message of its own would be clearer.
