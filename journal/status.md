@@ -15,7 +15,8 @@ Worst first:
    A revert [from one restore to an earlier](bugs/forked-history/revert-to-before-a-restore.md) passes for a new restore. A forced promotion [ranks forked disks by length](bugs/ranking-disks/forked-disks-after-a-compaction.md) beside f7ed10af, or if one was set aside.
 2. **Lost leases.** [Stopping a leader on slow disks](bugs/slow-or-silent-peers/stopping-a-leader-on-slow-disks.md) has had no attempt, and nor has the hold that misses part of a Node fleet. Three attempts at the lease of five syncs failed.
 3. **No tester has run** a30be261, 2984fe7b, 073615ca, 0018364b, aaf11dfc, 34661282 or 57ff8aa2, nor [some earlier fixes](reviews/breaking-the-fixes-since-f7ed10af.md#a-third-search). aaf11dfc sends writes again, so try it first.
-4. **The last checks.** The cases have not run on the final build. Nor have the timings: the brief's load and the Kubernetes fleet were timed at ee07c37f, the direct fleet at 548362dd, and the proxied fleet never.
+4. **The last checks.** On dd1690e1, two recorded runs under faults kept every promise that their checker judges, which leaves out the 500 ms limit, write-3, and lease-4 to lease-6. Upgrades from f7ed10af and 9055fe2 under load, the data of all four releases, lint and the release step passed too.
+   The cases have not run on the final build. Nor have the timings: the brief's load and the Kubernetes fleet were timed at ee07c37f, the direct fleet at 548362dd, and the proxied fleet never.
 5. **Tests that may be unsteady.** Each of these has failed once, most on busy cores: `TestAFailedLeaderCostsASecondAndNoWriteItsOutcome`, `TestOverloadSparesRaftAndKeepAlives`, `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` and [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md).
    `TestManyShortLeasesOutlastAJobOnAStarvedLeader`, the floods of nested transactions and `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` fail on shared cores.
 6. **Promises and tests that are weaker than they were.** disk-5 excepts a last batch with no write: marking every batch lost 3 of 9 leases. At version 3, a container's restart counts as a reboot. The limits of writes now name HAProxy's repeats.
