@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [external, crashpoints, faults, troubles]
+  build-tags: [external, crashpoints, faults, troubles, prebuild]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, misspell, modernize, nilerr, unconvert, wastedassign]
