@@ -10,11 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/admin"
-	"github.com/swapline/swapline/internal/migrate"
 	"github.com/swapline/swapline/internal/revert"
 )
 
@@ -97,21 +94,7 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 	case plan.Seen < plan.To || plan.Seen > plan.Present:
 		return fmt.Errorf("--seen must be from %d to %d", plan.To, plan.Present)
 	}
-	plan.BeforeCut = plan.Write && mayBeBeforeCut(ctx, client.ActiveConnection())
 	return forOperator(runRevert(ctx, client.ActiveConnection(), plan))
-}
-
-// mayBeBeforeCut is false if the cluster says that it passes no writes on to etcd. A leader of 9055fe2 cannot say.
-func mayBeBeforeCut(ctx context.Context, conn grpc.ClientConnInterface) bool {
-	ctx, cancel := context.WithTimeout(ctx, migrateStatusLimit)
-	defer cancel()
-	switch report, err := sendOrder(ctx, conn, migrate.Order{Verb: migrate.Status}); status.Code(err) {
-	case codes.OK:
-		return report.Serves() && !report.Done()
-	case codes.FailedPrecondition, codes.Unimplemented:
-		return false
-	}
-	return true
 }
 
 // runRevert prints a line for each key, and then what to do next.
@@ -131,7 +114,11 @@ func runRevert(ctx context.Context, conn grpc.ClientConnInterface, plan revert.P
 	})
 	stop()
 	switch done, again := settled.Load()-skipped, fmt.Sprintf("--to %d --seen %d --yes", plan.To, plan.Seen); {
-	case err != nil && plan.Write && (done > 0 || !errors.Is(err, revert.ErrCompacted)):
+	case errors.Is(err, revert.ErrCompacted): // a second run would fail too
+		if plan.Write && done > 0 {
+			fmt.Printf("Stopped part-way. To undo this, revert --to %d.\n", plan.Present)
+		}
+	case err != nil && plan.Write:
 		fmt.Printf("Stopped, perhaps part-way. To finish, run it again with %s.\n", again)
 	case err != nil:
 	case done+skipped == 0:

@@ -23,5 +23,8 @@ func (s adminService) register(registrar *rpc.Server) {
 		admin.ListQuotas.Handle(s.listQuotas),
 		admin.HoldLeases.Handle(s.holdLeases),
 		admin.ReleaseLeases.Handle(s.releaseLeases),
+		admin.HandleExtendedTxn(s.extendedTxn),
 	), s)
+	registrar.Writes(admin.ExtendedTxnPath)
+	registrar.Screen(admin.ExtendedTxnPath, s.limits.ScreenTxn)
 }

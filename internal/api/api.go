@@ -220,7 +220,14 @@ func query[R response](ctx context.Context, s *server, request proto.Message, co
 	return signed[R](s, reply, err)
 }
 
-func write[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
+// A committer carries out a write that the guard has admitted.
+type committer func(context.Context, state.Credential, proto.Message) (proto.Message, error)
+
+func write[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
+	return writeWith[R](ctx, s, request, s.replica.Requests().Commit)
+}
+
+func writeWith[R response](ctx context.Context, s *server, request proto.Message, commit committer) (none R, _ error) {
 	if err := s.limits.Validate(request); err != nil {
 		return none, err
 	}
@@ -231,7 +238,8 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 		return none, err
 	}
 	call := rpc.StreamOf(ctx)
-	reply, err := s.commit(memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim()), s.credential(ctx), request)
+	paced := memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim())
+	reply, err := s.commit(paced, s.credential(ctx), request, commit)
 	if s.observer.wrote(call, request, reply, err); clients.Of(call).ResendsWrites {
 		if state.ReplyWasDropped(err) {
 			return none, errDoNotResend
@@ -244,12 +252,14 @@ func write[R response](ctx context.Context, s *server, request proto.Message) (n
 }
 
 // commit takes a client's write past the guard, and through the log.
-func (s *server) commit(ctx context.Context, c state.Credential, request proto.Message) (proto.Message, error) {
+func (s *server) commit(
+	ctx context.Context, c state.Credential, request proto.Message, commit committer,
+) (proto.Message, error) {
 	var ticket guard.Ticket
 	if err := s.guard.Admit(ctx, &ticket, c, request); err != nil {
 		return nil, err
 	}
-	reply, err := s.replica.Requests().Commit(ctx, c, request)
+	reply, err := commit(ctx, c, request)
 	s.guard.End(&ticket, err)
 	return reply, err
 }

@@ -74,11 +74,16 @@ func rangeOf(prefix []byte, revision int64) *pb.RangeRequest {
 	return &pb.RangeRequest{Key: prefix, RangeEnd: []byte(clientv3.GetPrefixRangeEnd(string(prefix))), Revision: revision}
 }
 
-// Present returns the store's revision, and fails if the caller may not read the prefix.
+// Present returns the store's revision. It fails if the caller may not read the prefix, or if the cluster cannot
+// judge a revert's conditions.
 func Present(ctx context.Context, conn grpc.ClientConnInterface, prefix []byte) (int64, error) {
 	request := rangeOf(prefix, 0)
 	request.CountOnly = true
 	reply, err := call(ctx, pb.NewKVClient(conn).Range, request)
+	if err != nil {
+		return 0, err
+	}
+	_, err = commit(ctx, conn, new(pb.TxnRequest))
 	return reply.GetHeader().GetRevision(), err
 }
 

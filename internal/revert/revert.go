@@ -1,11 +1,12 @@
-// Package revert puts the keys under a prefix back as they were at an earlier revision. It is a client of etcd's API.
+// Package revert puts the keys under a prefix back as they were at an earlier revision, while other clients go on
+// writing. It is a client: it lists the two revisions side by side, and writes what differs.
 //
-// Invariants:
+// The rule is that each write has the condition "nobody has written or deleted this key since Plan.Seen", which the
+// server judges as it applies the write. So no later change is undone, and a write can be sent any number of times:
+// once one copy has been applied, the condition fails for every other.
 //
-//  1. Each write is conditional on its key being as it was at Plan.Seen, so no later change is overwritten.
-//  2. Memory grows only with the keys that others have changed after Plan.Seen.
-//  3. Running a plan again changes nothing more, so one that was interrupted can be finished.
-//  4. A write whose outcome is unknown is sent again only for the keys that the history shows untouched.
+// etcd's own comparisons will not do. To them, a key that was created and deleted again equals one that was absent
+// all along, so a revert would bring back what a client has deleted on purpose.
 package revert
 
 import (
@@ -31,8 +32,6 @@ type Plan struct {
 	Seen    int64  // the revision that it is compared with
 	Present int64  // the store's revision
 	Write   bool   // or else only report
-	// BeforeCut is set while a migration passes writes on to etcd.
-	BeforeCut bool
 }
 
 // An Action is what one key needs.
@@ -100,9 +99,7 @@ type batch struct {
 // error, keys beyond the last one reported may have been put back too.
 func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report func(Change) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	later := newLaterChanges(conn, p)
-	go later.run(ctx)
-	w, started := newWriter(conn, p, later), make(chan batch, batchesInFlight)
+	w, started := newWriter(conn, p), make(chan batch, batchesInFlight)
 	start := func(b batch) error {
 		b.done = make(chan error, 1)
 		select {
@@ -138,7 +135,6 @@ func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report fun
 				return err
 			}
 			for _, c := range b.changes {
-				later.forget(c.Key())
 				if err := report(c); err != nil {
 					return err
 				}

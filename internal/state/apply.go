@@ -250,6 +250,7 @@ func (u *update) perform(req proto.Message, e envelope, result *Result) (err err
 	case nil:
 		err = u.expire(e.body)
 	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest:
+		u.extended = e.extended
 		err = u.write(req, e.bounded, result)
 	case *pb.CompactionRequest:
 		result.Reply, err = u.compact(req)

@@ -41,6 +41,7 @@ type envelope struct {
 	wide       bool
 	bounded    bool // a kindTxn that came as kindBoundedTxn
 	manyOps    bool // and one that came as kindManyOpsTxn
+	extended   bool // and one that came as kindExtendedTxn
 	beginsJob  bool
 	credential Credential
 	secret     []byte
@@ -99,8 +100,10 @@ func (c Command) unseal(withCredential bool) (envelope, error) {
 	}
 	d := schema.Decoder{Rest: c[commandPrefix : len(c)-c.stampBytes()]}
 	e := envelope{kind: kind(c[1]), grows: c.Grows()}
-	if e.kind == kindBoundedTxn || e.kind == kindManyOpsTxn {
-		e.kind, e.bounded, e.manyOps = kindTxn, true, e.kind == kindManyOpsTxn
+	if e.kind == kindBoundedTxn || e.kind == kindManyOpsTxn || e.kind == kindExtendedTxn {
+		e.extended = e.kind == kindExtendedTxn
+		e.manyOps = e.kind != kindBoundedTxn
+		e.kind, e.bounded = kindTxn, true
 	}
 	if token, name := d.Bytes(), d.Bytes(); withCredential {
 		e.credential = Credential{Token: string(token), CommonName: string(name)}

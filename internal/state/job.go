@@ -37,7 +37,8 @@ func JobIn(r backend.Reader) (id uint64, err error) {
 // MayBeJob reports whether the command's kind can be applied in steps.
 func (c Command) MayBeJob() bool {
 	switch c.kind() {
-	case kindPut, kindDeleteRange, kindTxn, kindBoundedTxn, kindManyOpsTxn, kindLeaseRevoke, kindExpire, kindRoleDelete:
+	case kindPut, kindDeleteRange, kindTxn, kindBoundedTxn, kindManyOpsTxn, kindExtendedTxn,
+		kindLeaseRevoke, kindExpire, kindRoleDelete:
 		return true
 	default:
 		return false
@@ -96,7 +97,9 @@ func (u *update) admit(cmd Command, e *envelope) error {
 // beginJob makes a command that has been authorised the job.
 func (u *update) beginJob(e envelope, req proto.Message, result *Result) {
 	kept := envelope{kind: e.kind, credential: Server}
-	if e.bounded {
+	if e.extended {
+		kept.kind = kindExtendedTxn
+	} else if e.bounded {
 		kept.kind = kindBoundedTxn
 	}
 	command := append(kept.seal(len(e.body)), e.body...)

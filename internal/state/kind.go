@@ -65,11 +65,16 @@ const (
 	// Any higher kind needs cluster version 5.
 	kindWithdraw      kind = 104
 	kindSkipRevisions kind = 108
+
+	// Any higher kind needs cluster version 6.
+	kindExtendedTxn kind = 120 // kindManyOpsTxn, but it may use UnchangedSince
 )
 
 // since returns the cluster version that brought the kind.
 func (k kind) since() compat.Version {
 	switch {
+	case k > kindSkipRevisions:
+		return compat.Sixth
 	case k > kindRegions:
 		return compat.Fifth
 	case k > kindSpendRevision:
@@ -134,6 +139,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindHoldLeases:     {},
 	kindSkipRevisions:  {},
 	kindWithdraw:       {},
+	kindExtendedTxn:    {}, // opened as kindTxn
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

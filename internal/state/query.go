@@ -34,6 +34,7 @@ type query struct {
 	keyspace
 	effort
 	job        *job // nil unless this is a step
+	extended   bool // the transaction is an [ExtendedTxn]
 	ctx        context.Context
 	steps      int
 	mostSteps  int // of a small list; zero for any other read

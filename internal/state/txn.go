@@ -161,6 +161,9 @@ const (
 // holds reports whether every key in c's range satisfies it. If there is none,
 // a comparison of values fails and the others compare with zero.
 func (q *query) holds(c *pb.Compare) (bool, error) {
+	if q.extended && c.Target == unchangedTarget {
+		return q.holdsUnchanged(c)
+	}
 	verdict, err := q.tally(func(from []byte, verdict int64) (int64, error) {
 		if verdict == failed {
 			return failed, nil

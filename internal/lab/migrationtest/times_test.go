@@ -24,7 +24,13 @@ func TestNoRevertGoesToATimeAtWhichTheCopyWasBehind(t *testing.T) {
 		output, err := exec.CommandContext(m.ctx, clustertest.Binary(t), "revert", "--endpoints="+m.ours.Endpoints()[0], "--prefix=k", "--to="+to.Format(time.RFC3339)).CombinedOutput()
 		return string(output), err
 	}
-	m.eventually(func() error { _, err := preview(time.Now()); return err })
+	m.eventually(func() error { // it finds the revision, and is then refused
+		output, err := preview(time.Now())
+		if err == nil || !strings.Contains(output, "run `swapline migrate cut` first") {
+			return fmt.Errorf("a revert before the cut: %v: %s", err, output)
+		}
+		return nil
+	})
 	link.dark.Store(true)
 	m.ok(m.client(m.etcd).Put(m.ctx, "k", "good"))
 	time.Sleep(7 * time.Second)

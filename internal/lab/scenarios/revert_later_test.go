@@ -4,8 +4,8 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/revert"
 )
@@ -27,7 +28,7 @@ type losesATxn struct {
 }
 
 func (c *losesATxn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	lose := strings.HasSuffix(method, "/Txn") && !c.lost.Swap(true)
+	lose := method == admin.ExtendedTxnPath && !c.lost.Swap(true)
 	if !lose || c.applied {
 		if err := c.ClientConnInterface.Invoke(ctx, method, request, reply, options...); err != nil || !lose {
 			return err
@@ -76,7 +77,7 @@ type oneTxnInTwo struct {
 }
 
 func (c *oneTxnInTwo) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if strings.HasSuffix(method, "/Txn") && c.txns.Add(1)%2 == 1 {
+	if method == admin.ExtendedTxnPath && c.txns.Add(1)%2 == 1 {
 		return status.Error(codes.ResourceExhausted, "swapline: rate limit exceeded")
 	}
 	return c.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
@@ -92,42 +93,36 @@ func TestRevertSpendsARateLimitOnItsWrites(t *testing.T) {
 	s.expect("/app/key", "old", n)
 }
 
-func TestRevertBeforeACutRecreatesNoKeyTwice(t *testing.T) {
+func TestRevertIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
+	s := start(t, 1, "--hold-cluster-version=5")
+	n := s.Node(0)
+	to := fmt.Sprint("--to=", s.put(n, "/app/key", "old"))
+	s.put(n, "/app/key", "bad")
+	refusal, _ := s.command(n, "revert", "--prefix=/app/", to, "--yes")
+	s.matches(refusal, "needs cluster version 6.*swapline upgrade finish")
+	s.expect("/app/key", "bad", n)
+	s.succeeds(s.command(n, "upgrade", "finish"))
+	s.revert(n, to, "--yes")
+	s.expect("/app/key", "old", n)
+}
+
+// Promises: restore-9.
+func TestRevertRecreatesNoKeyOnceACompactionHidesItsDeletion(t *testing.T) {
 	s := start(t, 1)
 	n, ctx := s.Node(0), s.within(patience)
 	client := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
 	good := s.put(n, "/app/key", "old")
 	s.succeeds(client.Delete(ctx, "/app/key"))
-	plan := revert.Plan{Prefix: []byte("/app/"), To: good, Seen: good + 1, Present: good + 1, Write: true, BeforeCut: true}
-	conn := &losesATxn{ClientConnInterface: client.ActiveConnection(), meanwhile: func() error { return nil }}
-	s.matches(fmt.Sprint(plan.Run(ctx, conn, func(revert.Change) error { return nil })), "may still apply it")
-	s.expect("/app/key", "", n)
-}
-
-// hangsAWatch gives its first watch no response.
-type hangsAWatch struct {
-	grpc.ClientConnInterface
-	hung atomic.Bool
-}
-
-func (c *hangsAWatch) NewStream(ctx context.Context, kind *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	stream, err := c.ClientConnInterface.NewStream(ctx, kind, method, options...)
-	if err == nil && strings.HasSuffix(method, "/Watch") && !c.hung.Swap(true) {
-		stream = deafStream{stream}
+	conn := &losesATxn{ClientConnInterface: client.ActiveConnection(), meanwhile: func() error {
+		s.put(n, "/app/key", "newer")
+		s.succeeds(client.Delete(ctx, "/app/key"))
+		_, err := client.Compact(ctx, s.put(n, "/other", ""))
+		return err
+	}}
+	plan := revert.Plan{Prefix: []byte("/app/"), To: good, Seen: good + 1, Present: good + 1, Write: true}
+	err := plan.Run(ctx, conn, func(revert.Change) error { return nil })
+	if !errors.Is(err, revert.ErrCompacted) {
+		t.Errorf("the revert gave %v", err)
 	}
-	return stream, err
-}
-
-type deafStream struct{ grpc.ClientStream }
-
-func (deafStream) SendMsg(any) error { return nil }
-
-// Promises: restore-9.
-func TestRevertLeavesAReplicaThatHangsWithItsWatch(t *testing.T) {
-	s := start(t, 1)
-	n := s.Node(0)
-	client := clustertest.Client(t, clientv3.Config{Endpoints: s.Endpoints()})
-	plan := revert.Plan{Prefix: []byte("/app/"), To: s.put(n, "/app/key", "old"), Seen: s.put(n, "/app/key", "bad"), Present: s.put(n, "/other", ""), Write: true}
-	s.must(plan.Run(s.within(patience), &hangsAWatch{ClientConnInterface: client.ActiveConnection()}, func(revert.Change) error { return nil }))
-	s.expect("/app/key", "old", n)
+	s.expect("/app/key", "", n)
 }

@@ -4,15 +4,13 @@ package scenarios
 
 import (
 	"context"
-	"errors"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/revert"
 )
 
@@ -25,7 +23,7 @@ type passesAKey struct {
 }
 
 func (c *passesAKey) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if kv := pb.NewKVClient(c.ClientConnInterface); strings.HasSuffix(method, "/Txn") && c.deletedAt.Load() == 0 {
+	if kv := pb.NewKVClient(c.ClientConnInterface); method == admin.ExtendedTxnPath && c.deletedAt.Load() == 0 {
 		if _, err := kv.Put(ctx, &pb.PutRequest{Key: []byte(passingKey)}); err != nil {
 			return err
 		}
@@ -64,13 +62,36 @@ func TestRevertKeepsADeletionThatComesJustAheadOfItsWrite(t *testing.T) {
 	s.expect("/app/other", "old", s.Node(0))
 }
 
+// Promises: restore-9.
 func TestRevertNeverShowsAKeyThatWasDeletedJustAheadOfItsWrite(t *testing.T) {
 	s := start(t, 1)
 	deletedAt, _ := s.revertBehindAPassingKey(s.Node(0))
 	reply, err := pb.NewKVClient(s.Node(0).Conn()).Range(s.within(patience), &pb.RangeRequest{Key: []byte(passingKey), Revision: deletedAt + 1})
 	s.must(err)
 	if reply.Count > 0 {
-		err = errors.New("the revert's transaction put the key back")
+		t.Error("the revert's transaction put the key back")
 	}
-	knownbug.Fails(t, err)
+}
+
+// Promises: restore-9.
+func TestRevertKeepsADeletionAheadOfAWriteWhoseReplyIsLost(t *testing.T) {
+	s := start(t, 1)
+	n := s.Node(0)
+	good := s.put(n, passingKey, "old")
+	s.succeeds(pb.NewKVClient(n.Conn()).DeleteRange(s.within(patience), &pb.DeleteRangeRequest{Key: []byte(passingKey)}))
+	conn := &losesATxn{
+		ClientConnInterface: &passesAKey{ClientConnInterface: n.Conn()},
+		applied:             true,
+		meanwhile:           func() error { return nil },
+	}
+	plan := revert.Plan{Prefix: []byte("/app/"), To: good, Seen: good + 1, Present: good + 1, Write: true}
+	var reported []revert.Skip
+	s.must(plan.Run(s.within(patience), conn, func(c revert.Change) error {
+		reported = append(reported, c.Skip)
+		return nil
+	}))
+	if len(reported) != 1 || reported[0] != revert.ChangedMeanwhile {
+		t.Errorf("it reported %v, and not one key that changed meanwhile", reported)
+	}
+	s.expect(passingKey, "", n)
 }

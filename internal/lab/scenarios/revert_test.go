@@ -12,6 +12,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
@@ -65,6 +66,10 @@ func TestRevertShowsAndThenPutsBackWhatHasNotChangedSince(t *testing.T) {
 	}
 
 	s.succeeds(client.Compact(ctx, seen))
+	s.eventually("the replica notes the time of a revision", func() error {
+		_, err := admin.RevisionAt.Call(ctx, n.Conn(), admin.Moment{Ago: time.Millisecond})
+		return err
+	})
 	for when, refusal := range map[string]string{
 		fmt.Sprint(good): "history is gone", "24h": "known times only since", "999999": "still to come", "2999-01-01 00:00": "still to come", "soon": "not a duration",
 	} {
