@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,47 +15,69 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/swapline/swapline/internal/api/v3electionpb"
+	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
+
+// A contention is a call of the Lock or Election service, for the name "e".
+type contention func(ctx context.Context, conn *grpc.ClientConn, lease clientv3.LeaseID)
+
+func campaignCall(ctx context.Context, conn *grpc.ClientConn, lease clientv3.LeaseID) {
+	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(lease)}
+	_, _ = v3electionpb.NewElectionClient(conn).Campaign(ctx, request)
+}
+
+func lockCall(ctx context.Context, conn *grpc.ClientConn, lease clientv3.LeaseID) {
+	_, _ = v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("e"), Lease: int64(lease)})
+}
 
 // Promises: lock-1, lock-2.
 func TestACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
-	if err := start(t, cluster.Options{Size: 1}).endACampaignThatGoHasTakenOver(30 * time.Second); err != nil {
-		t.Error(err)
-	}
+	t.Run("the call comes first", func(t *testing.T) { endACallBesideAGoElection(t, campaignCall, true) })
+	t.Run("the call comes late", func(t *testing.T) { endACallBesideAGoElection(t, campaignCall, false) })
 }
 
-// endACampaignThatGoHasTakenOver waits for a wrong deletion until its patience ends.
-func (h harness) endACampaignThatGoHasTakenOver(patience time.Duration, meanwhile ...func()) error {
-	return h.endACampaignTakenOverBy(h.client(h.Node(0)), patience, meanwhile...)
+// Promises: lock-1, lock-2.
+func TestALockCallThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
+	t.Run("the call comes first", func(t *testing.T) { endACallBesideAGoElection(t, lockCall, true) })
+	t.Run("the call comes late", func(t *testing.T) { endACallBesideAGoElection(t, lockCall, false) })
 }
 
-func (h harness) endACampaignTakenOverBy(client *clientv3.Client, patience time.Duration, meanwhile ...func()) error {
-	n := h.Node(0)
-	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
+// endACallBesideAGoElection has both wait with one lease, and so with one key, until the call hangs up.
+func endACallBesideAGoElection(t *testing.T, call contention, callFirst bool) {
+	h := start(t, cluster.Options{Size: 1})
+	n, client := h.Node(0), h.client(h.Node(0))
+	first := concurrency.NewElection(must(concurrency.NewSession(client)), "e")
 	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
-	waiting, leave := context.WithCancel(h.ctx)
-	go func() {
-		request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(session.Lease()), Value: []byte("b")}
-		_, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(waiting, request)
-	}()
-	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
-	for _, step := range meanwhile {
-		step()
-	}
+	session := must(concurrency.NewSession(client))
 	later, won := concurrency.NewElection(session, "e"), make(chan error, 1)
-	go func() { won <- later.Campaign(h.ctx, "b") }()
-	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
-	leave()
-	withdrawn, cancel := context.WithTimeout(h.ctx, patience)
-	defer cancel()
-	<-client.Watch(withdrawn, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
-	h.expect("resign", first.Resign(h.ctx), nil)
-	if h.expect("win", <-won, nil); must(client.Get(h.ctx, later.Key())).Count == 0 {
-		return errors.New("it leads without a key, so the next campaign wins too")
+	waiting, leave := context.WithCancel(h.ctx)
+	waiters := []func(){
+		func() { won <- later.Campaign(h.ctx, "") }, // the call's value, so that it writes nothing
+		func() { call(waiting, n.Conn(), session.Lease()) },
 	}
-	return nil
+	if callFirst {
+		slices.Reverse(waiters)
+	}
+	for i, waiter := range waiters {
+		go waiter()
+		h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", float64(i+1)), nil)
+	}
+
+	applied := func() uint64 { return must(client.Status(h.ctx, n.ClientURL)).RaftAppliedIndex }
+	before := applied()
+	leave()
+	h.expect("withdraw", cluster.Poll(h.ctx, func() error {
+		if applied() == before {
+			return errors.New("the withdrawal has not been applied")
+		}
+		return nil
+	}), nil)
+	h.expect("resign", first.Resign(h.ctx), nil)
+	h.expect("win", <-won, nil)
+	if must(client.Get(h.ctx, later.Key())).Count == 0 {
+		t.Error("it leads without a key, so the next campaign wins too")
+	}
 }
 
 // largeCampaign has a put that a slow link holds up, though it lets the read before it through.
@@ -161,35 +183,4 @@ func TestACampaignWhoseKeyIsTakenBackWritesNoKeyAgain(t *testing.T) {
 	<-client.Watch(h.ctx, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
 	h.expect("resign", first.Resign(h.ctx), nil)
 	h.expectDisplaced(client, "e/", <-won)
-}
-
-// Promises: lock-1, lock-2.
-func TestACampaignFromBeforeVersion5LeavesTheKeyOfAWaitingGoElection(t *testing.T) {
-	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
-	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(5*time.Second, func() {
-		must(exec.CommandContext(h.ctx, clustertest.Binary(t), "upgrade", "finish", "--endpoints", h.Node(0).ClientURL).Output())
-	}), nil)
-}
-
-// Promises: lock-1, lock-2.
-func TestBelowVersion5ACampaignThatArrivesLateLeavesTheKeyOfAGoElection(t *testing.T) {
-	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
-	n, client := h.Node(0), h.client(h.Node(0))
-	first, session := concurrency.NewElection(must(concurrency.NewSession(client)), "e"), must(concurrency.NewSession(client))
-	h.expect("lead", first.Campaign(h.ctx, "a"), nil)
-	retry, won := concurrency.NewElection(session, "e"), make(chan error, 1)
-	go func() { won <- retry.Campaign(h.ctx, "") }()
-	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", 1), nil)
-	late, leave := context.WithCancel(h.ctx)
-	request := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(session.Lease())}
-	go func() { _, _ = v3electionpb.NewElectionClient(n.Conn()).Campaign(late, request) }()
-	h.expect("wait too", n.WaitMetric(h.ctx, "swapline_watchers", 2), nil)
-	leave()
-	withdrawn, cancel := context.WithTimeout(h.ctx, 30*time.Second)
-	defer cancel()
-	<-client.Watch(withdrawn, "e/", clientv3.WithPrefix(), clientv3.WithRev(1), clientv3.WithFilterPut())
-	h.expect("resign", first.Resign(h.ctx), nil)
-	if h.expect("win", <-won, nil); must(client.Get(h.ctx, retry.Key())).Count == 0 {
-		t.Error("it leads without a key, so the next campaign wins too")
-	}
 }

@@ -58,9 +58,6 @@ func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResp
 		reply, err := queryKeys[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
 		return reply, repeatable(rpc.StreamOf(ctx), err)
 	}
-	if isLibraryCampaign(request) && !s.listsCalls() {
-		return s.takeOver(ctx, request)
-	}
 	return write[*pb.TxnResponse](ctx, s.server, request)
 }
 

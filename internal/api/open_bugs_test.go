@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -9,44 +8,11 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
-
-// Its transaction is changed so that the replica does not know it, and treats it as etcd and earlier releases do.
-//
-// Promises: lock-1, lock-2.
-func TestACampaignThatEndsLeavesTheKeyOfAnElectionThatLeftNoTrace(t *testing.T) {
-	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
-	disguise := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if txn, ok := request.(*pb.TxnRequest); ok && len(txn.Failure) == 1 {
-			txn.Failure[0].GetRequestRange().Limit = 1
-		}
-		return invoke(ctx, method, request, reply, conn, options...)
-	}
-	client := h.clientWith(clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(disguise)}}, h.Node(0))
-	knownbug.Fails(t, h.endACampaignTakenOverBy(client, 30*time.Second))
-}
-
-func TestBelowVersion5AWaiterThatLeftBeforeItsTurnHoldsNothing(t *testing.T) {
-	d := startDeparture(t, holdFourth)
-	d.expect("unlock", d.holder.Unlock(d.ctx), nil)
-	d.Heal()
-	knownbug.Fails(t, d.holdsNothing())
-}
-
-func (d departure) holdsNothing() error {
-	d.expect("write", cluster.Poll(d.ctx, func() error { return second(d.harness.client(d.cutOff).Put(d.ctx, "k", "v")) }), nil)
-	time.Sleep(2 * time.Second) // for the withdrawal
-	if must(d.client.Get(d.ctx, "l/", clientv3.WithPrefix())).Count > 0 {
-		return errors.New("the call has failed, but its key holds")
-	}
-	return nil
-}
 
 // Promises: access-7.
 func TestNewWatchWithAnExpiredTokenLeavesAGoClientsOpenWatchesAlone(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A slowLink holds back what a client sends, from the first write that has a mark.
@@ -58,10 +57,6 @@ func TestARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt(t *testing.T) {
 	h.expect("the retry", h.retryBeforeTheFirstCallArrives(), nil)
 }
 
-func TestBelowVersion5ARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt(t *testing.T) {
-	knownbug.FailsAtTimes(t, start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}}).retryBeforeTheFirstCallArrives())
-}
-
 func (h harness) retryBeforeTheFirstCallArrives() error {
 	const name = "overtaken"
 	n, client := h.Node(0), h.client(h.Node(0))
@@ -90,9 +85,9 @@ func (h harness) retryBeforeTheFirstCallArrives() error {
 	return <-won
 }
 
-func TestBelowVersion5CampaignsThatAskAgainAndGiveUpLeaveNoKey(t *testing.T) {
+func TestCampaignsThatAskAgainAndGiveUpLeaveNoKey(t *testing.T) {
 	const contenders, calls = 20, 3
-	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
+	h := start(t, cluster.Options{Size: 1})
 	n, client := h.Node(0), h.client(h.Node(0))
 	elections := v3electionpb.NewElectionClient(n.Conn())
 	must(elections.Campaign(h.ctx, &v3electionpb.CampaignRequest{Name: []byte("l")}))

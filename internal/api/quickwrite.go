@@ -33,9 +33,6 @@ func (s *server) takeSimpleWrites(registrar *rpc.Server) {
 			if command == nil || clients.Of(call).ResendsWrites {
 				return false
 			}
-			if method == pb.KV_Txn_FullMethodName && !s.listsCalls() && isEncodedLibraryCampaign(encoded) {
-				return false
-			}
 			w := &writeCall{server: s, call: call, command: command}
 			return s.guard.Start(&w.ticket, c, command, w)
 		})

@@ -53,7 +53,7 @@ const (
 	absentAfter = 325 * time.Millisecond
 )
 
-// For locks.go.
+// For contend.go and locks.go.
 const (
 	// contenderWriteTimeout bounds putting a contender's key, and taking it back.
 	contenderWriteTimeout = 5 * time.Second

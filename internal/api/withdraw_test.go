@@ -84,8 +84,8 @@ type queue struct {
 	granted chan error
 }
 
-func startQueue(t *testing.T, flags ...string) queue {
-	h := start(t, cluster.Options{Size: 1, Flags: flags})
+func startQueue(t *testing.T) queue {
+	h := start(t, cluster.Options{Size: 1})
 	client := h.client(h.Node(0))
 	locks, lease := v3lockpb.NewLockClient(client.ActiveConnection()), int64(must(client.Grant(h.ctx, 600)).ID)
 	held := must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l")}))
@@ -103,11 +103,7 @@ func (q queue) expectNoLock() {
 
 // Promises: lock-2.
 func TestALockWaiterWhoseKeyIsTakenBackIsToldSo(t *testing.T) {
-	t.Run("newest version", func(t *testing.T) { startQueue(t).takeTheKeyBack() })
-	t.Run("version 4", func(t *testing.T) { startQueue(t, holdFourth).takeTheKeyBack() })
-}
-
-func (q queue) takeTheKeyBack() {
+	q := startQueue(t)
 	late, leave := context.WithCancel(q.ctx)
 	go func() { _, _ = q.locks.Lock(late, q.request) }()
 	q.expect("wait", q.Node(0).WaitMetric(q.ctx, "swapline_watchers", 2), nil)
@@ -153,13 +149,7 @@ func TestLockKeepsTheValueOfAWonCampaign(t *testing.T) {
 }
 
 func TestWaitersThatAskAgainAndGiveUpTogetherLeaveNoKey(t *testing.T) {
-	t.Run("newest version", func(t *testing.T) { start(t, cluster.Options{Size: 1}).giveUpTogether() })
-	t.Run("version 4", func(t *testing.T) { start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}}).giveUpTogether() })
-}
-
-const holdFourth = "--hold-cluster-version=4"
-
-func (h harness) giveUpTogether() {
+	h := start(t, cluster.Options{Size: 1})
 	const waiters = 50
 	client := h.client(h.Node(0))
 	locks := v3lockpb.NewLockClient(client.ActiveConnection())
@@ -179,35 +169,25 @@ func (h harness) giveUpTogether() {
 // A stop has only seconds for all of them, so none may fail because its neighbour has left too.
 func TestWaitersThatLeaveTogetherTakeOneWriteEach(t *testing.T) {
 	const waiters, otherEntries = 500, 50
-	for name, flags := range map[string][]string{"newest version": nil, "version 4": {holdFourth}} {
-		t.Run(name, func(t *testing.T) {
-			h := start(t, cluster.Options{Size: 1, Flags: flags})
-			n, client := h.Node(0), h.client(h.Node(0))
-			locks := v3lockpb.NewLockClient(client.ActiveConnection())
-			must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}))
-			waiting, leave := context.WithCancel(h.ctx)
-			for range waiters {
-				go func() {
-					if lease, err := client.Grant(waiting, 600); err == nil {
-						_, _ = locks.Lock(waiting, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(lease.ID)})
-					}
-				}()
+	h := start(t, cluster.Options{Size: 1})
+	n, client := h.Node(0), h.client(h.Node(0))
+	locks := v3lockpb.NewLockClient(client.ActiveConnection())
+	must(locks.Lock(h.ctx, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(client.Grant(h.ctx, 600)).ID)}))
+	waiting, leave := context.WithCancel(h.ctx)
+	for range waiters {
+		go func() {
+			if lease, err := client.Grant(waiting, 600); err == nil {
+				_, _ = locks.Lock(waiting, &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(lease.ID)})
 			}
-			h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", waiters), nil)
-			before := must(client.Status(h.ctx, n.ClientURL)).RaftIndex
-			leave()
-			h.expectOnlyTheHolder(client)
-			if entries := must(client.Status(h.ctx, n.ClientURL)).RaftIndex - before; entries > waiters+otherEntries {
-				t.Errorf("%d waiters took %d entries of the log to leave", waiters, entries)
-			}
-		})
+		}()
 	}
-}
-
-// Promises: lock-1, lock-2.
-func TestBelowVersion5ACampaignThatEndsLeavesTheKeyOfAWaitingGoElection(t *testing.T) {
-	h := start(t, cluster.Options{Size: 1, Flags: []string{holdFourth}})
-	h.expect("campaign again", h.endACampaignThatGoHasTakenOver(30*time.Second), nil)
+	h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", waiters), nil)
+	before := must(client.Status(h.ctx, n.ClientURL)).RaftIndex
+	leave()
+	h.expectOnlyTheHolder(client)
+	if entries := must(client.Status(h.ctx, n.ClientURL)).RaftIndex - before; entries > waiters+otherEntries {
+		t.Errorf("%d waiters took %d entries of the log to leave", waiters, entries)
+	}
 }
 
 func TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing(t *testing.T) {
@@ -248,8 +228,8 @@ func TestAWaiterWhoseTurnLapsedInACutWritesNoKeyAgain(t *testing.T) {
 }
 
 // Promises: lock-2.
-func TestBelowVersion5ALockCallThatEndsLeavesTheKeyOfAWaitingMutex(t *testing.T) {
-	d := startDeparture(t, holdFourth)
+func TestALockCallThatEndsLeavesTheKeyOfAWaitingMutex(t *testing.T) {
+	d := startDeparture(t)
 	later, won := concurrency.NewMutex(d.waiter, "l"), make(chan error, 1)
 	go func() { won <- later.Lock(d.ctx) }()
 	h := d.harness
@@ -266,4 +246,23 @@ func TestBelowVersion5ALockCallThatEndsLeavesTheKeyOfAWaitingMutex(t *testing.T)
 	time.Sleep(2 * time.Second) // for a wrong deletion to happen
 	h.expect("unlock", d.holder.Unlock(h.ctx), nil)
 	h.expect("win", <-won, nil)
+}
+
+// Promises: lock-2.
+func TestAWaiterThatLeftBeforeItsTurnHoldsNothing(t *testing.T) {
+	d := startDeparture(t)
+	d.expect("unlock", d.holder.Unlock(d.ctx), nil)
+	d.Heal()
+	d.expect("write", cluster.Poll(d.ctx, func() error {
+		return second(d.harness.client(d.cutOff).Put(d.ctx, "k", "v"))
+	}), nil)
+	d.expect("withdraw", cluster.Poll(d.ctx, func() error {
+		if must(d.client.Get(d.ctx, "l/", clientv3.WithPrefix())).Count > 0 {
+			return errors.New("the call has failed, but its key holds")
+		}
+		return nil
+	}), nil)
+	if must(d.client.TimeToLive(d.ctx, d.waiter.Lease())).TTL <= 0 {
+		t.Error("the key held until its lease ended")
+	}
 }

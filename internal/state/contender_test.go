@@ -172,3 +172,22 @@ func TestATurnLapsesOnlyIfEveryCallStillWaits(t *testing.T) {
 		})
 	}
 }
+
+// The fifth release withdraws a call from before version 5 in this way, so its logs can have such entries.
+//
+// Promises: lock-1, lock-2.
+func TestAnUnlistedWithdrawalLeavesAKeyThatALibraryHasTakenOver(t *testing.T) {
+	c := newContest(t, compat.Fifth)
+	putAt := c.do(putLeased(contenderKey, contenderLease)).Revision
+	ifBehind := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte("l/"), RangeEnd: []byte("l0"), Target: pb.Compare_CREATE}},
+		Failure: []*pb.RequestOp{op(del(contenderKey, ""))},
+	}
+	withdrawal := txn(ifBehind)
+	withdrawal.Compare = []*pb.Compare{
+		{Key: []byte(contenderKey), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: putAt}},
+	}
+	c.callAsLibrary()
+	wantError(t, c.try(Server, withdrawal).Err, ErrWithdrawn)
+	same(t, "keys left", c.get(keys(contenderKey, "")).Count, 1)
+}
