@@ -187,7 +187,7 @@ func TestPutsAndRoleDeletionsAreWorkFromVersion4(t *testing.T) {
 		for _, req := range []proto.Message{nestedPuts(21), &pb.AuthRoleDeleteRequest{Role: "fleet"}} {
 			what := fmt.Sprintf("%T at version %d", req, version)
 			same(t, what, n.isLong(req, false), version == JobsSince)
-			same(t, "the guess for "+what, n.looksLong(n.command(Server, req)), version == JobsSince)
+			same(t, "the guess for "+what, n.looksLong(n.command(Server, req)), true)
 		}
 	}
 }

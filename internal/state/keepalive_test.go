@@ -53,7 +53,7 @@ func TestLogRenewsOnlyForThoseWhoMay(t *testing.T) {
 	}
 }
 
-func TestKeepAlivesNameTheirClientsOnlyFromVersionFour(t *testing.T) {
+func TestKeepAlivesNameTheirClients(t *testing.T) {
 	_, plain := leasedStore(t)
 	named := slices.Clone(plain)
 	for i, client := range []uint32{7, 7, 0, 1<<32 - 1, 1, 2} {
@@ -61,10 +61,6 @@ func TestKeepAlivesNameTheirClientsOnlyFromVersionFour(t *testing.T) {
 	}
 	if got, err := state.KeepAlives(named).KeepAlives(); !slices.Equal(got, named) {
 		t.Errorf("got %v and %v", got, err)
-	}
-	const before = state.ClientsSince - 1
-	if got := state.KeepAlives(named).WithoutTokens(before); !slices.Equal(got, state.KeepAlives(plain).WithoutTokens(before)) {
-		t.Errorf("an older cluster's log would get %x", got)
 	}
 }
 

@@ -2,7 +2,7 @@ package state
 
 import (
 	"bytes"
-	"errors"
+	"crypto/sha256"
 	"strings"
 	"testing"
 	"time"
@@ -10,8 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -21,8 +21,14 @@ func (n *node) beginLogin(name, password, token string) auth.Attempt {
 	})
 }
 
+// prove ties a claim to a password as releases 3 and 4 did, with the key that is in the file.
 func (n *node) prove(claim, password string) string {
-	return read(n, func(r backend.Reader) (string, error) { return auth.Prove(r, claim, password), nil })
+	return read(n, func(r backend.Reader) (string, error) {
+		stored, err := r.Get(schema.MetaBucket, []byte("auth"))
+		settings := schema.Decoder{Rest: stored}
+		_, _, secret := settings.Uint(), settings.Take(sha256.Size), settings.Bytes()
+		return auth.ProofBy(secret, claim, password), err
+	})
 }
 
 // The password here matches no hash, so nothing but the token's proof can know it.
@@ -54,7 +60,6 @@ func TestTokensAreHiddenFromTheThirdVersionOn(t *testing.T) {
 	n.check(n.applyCommand(RaiseVersion(compat.Second), true).Err)
 	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 9})
 	alice := n.login("alice")
-	same(t, "proof while the log holds tokens", n.prove(auth.ClaimIn(alice.Token), "any"), "")
 	write, renewal := n.command(alice, put("a", "")), KeepAlives([]KeepAlive{{ID: 1, Credential: alice}})
 	same(t, "write at version 2", write.WithoutTokens(compat.Second), write)
 	wantError(t, n.applyCommand(write.WithoutTokens(compat.Third), true).Err, invalid) // as the second release has it
@@ -85,21 +90,4 @@ func TestBackupSignsNoTokenJustAfterAnUpgradeFromTheFirstRelease(t *testing.T) {
 	if n.send(auth.Present(n.forge("root", "1900000000"), ""), put("a", "")) == nil {
 		t.Error("a token that was signed with what the file holds wrote as root")
 	}
-}
-
-// A proof would let a reader of that version's log test passwords quickly.
-func TestTokenFromBeforeTheThirdVersionProvesItsPassword(t *testing.T) {
-	const password = "known to the token alone"
-	n := withAlice(newNode(t))
-	n.check(n.applyCommand(RaiseVersion(compat.Second), true).Err)
-	claim := n.forge("alice", forSession)
-	command, tokenAt := OpenSession(auth.ClockReading{}, claim, n.prove(claim, password), time.Hour)
-	token := tokenAt(n.applyCommand(command, true).Index)
-	n.upgrade()
-	n.expectToken(token, nil)
-	var fault error
-	if !n.beginLogin("alice", password, token).Known() {
-		fault = errors.New("its holder must queue for bcrypt at a replica that has just started")
-	}
-	knownbug.Fails(t, fault)
 }

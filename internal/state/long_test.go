@@ -74,15 +74,10 @@ func TestReplicasAgreeOnWhichCommandsAreLong(t *testing.T) {
 	for range 100 {
 		comparisons.Compare = append(comparisons.Compare, &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l"), Result: pb.Compare_GREATER})
 	}
-	reads := txn(put("a", ""))
-	for range 100 {
-		reads.Success = append(reads.Success, op(keys("k", "l")))
-	}
 	swept, unswept := newNode(t), newNodeSweeping(t, crawlingSweep)
 	for _, n := range []*node{swept, unswept} {
 		n.crowd(2000)
 		same(t, "comparisons of live keys", n.isLong(comparisons, false), true)
-		same(t, "reads that nobody waits for", n.isLong(reads, false), true)
 		same(t, "a small deletion", n.isLong(del("k0001", "k0002"), true), false)
 		n.do(del("k", "l"))
 	}

@@ -1,13 +1,10 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/swapline/swapline/internal/compat"
 )
 
 func (n *node) looksLong(command Command) bool {
@@ -42,7 +39,7 @@ func TestLeaderForeseesLongCommands(t *testing.T) {
 		"a nested one":     {txn(&pb.TxnRequest{Failure: []*pb.RequestOp{op(del("k", "l"))}}), true},
 		"a revocation":     {&pb.LeaseRevokeRequest{ID: 1}, true},
 		"comparisons":      {comparisons, true},
-		"reads":            {hundredTimes(keys("k", "l")), true},
+		"reads":            {hundredTimes(keys("k", "l")), false}, // they are answered off the applier
 		"short pages":      {hundredTimes(&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: 1}), false},
 	} {
 		same(t, name, n.looksLong(n.command(Server, c.req)), c.long)
@@ -55,30 +52,4 @@ func TestLeaderForeseesLongCommands(t *testing.T) {
 	same(t, "comparisons that fail at once, unless a write comes first", n.looksLong(n.command(Server, comparisons)), true)
 	n.do(del("k", "l"))
 	same(t, "comparisons of deleted keys", n.looksLong(n.command(Server, comparisons)), true)
-}
-
-// A replica of the second release must agree on which commands are long.
-func TestPagesAndCountsAreWorkFromVersion3(t *testing.T) {
-	for _, version := range []compat.Version{2, 3} {
-		n := newNode(t)
-		b := n.Begin()
-		n.check(SetClusterVersion(b, version))
-		b.Publish()
-		n.crowd(2000)
-		filled := n.mark().Revision
-		check := func(name string, req *pb.RangeRequest, long bool) {
-			req.Key, req.RangeEnd = []byte("k"), []byte("l")
-			for _, wantReply := range []bool{false, true} {
-				same(t, fmt.Sprint(name, " at version ", version), n.isLong(hundredTimes(req), wantReply), long && version == 3)
-			}
-		}
-		check("counts", &pb.RangeRequest{CountOnly: true}, false)
-		check("pages", &pb.RangeRequest{Limit: 1}, false)
-		check("past counts", &pb.RangeRequest{CountOnly: true, Revision: filled}, true)
-		check("past pages", &pb.RangeRequest{Limit: 1, Revision: filled}, true)
-		check("filtered pages", &pb.RangeRequest{Limit: 1, MinModRevision: filled + 1}, true)
-		n.do(del("k", "l"))
-		check("pages of deleted keys", &pb.RangeRequest{Limit: 1}, true)
-		check("past lists of deleted keys", &pb.RangeRequest{Revision: filled}, true)
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
@@ -231,11 +230,6 @@ func TestWhichIDAFoundedStoreHas(t *testing.T) {
 			t.Errorf("%s: the founding is %+v, want store %v", name, got, row.want)
 		}
 	}
-	mixed := among(empty, empty, empty)
-	mixed.answers[0].Newest = compat.Third
-	if got := decide(mixed).founding; got.Store != 0 {
-		t.Errorf("a founder of the third release would not write the ID %v", got.Store)
-	}
 }
 
 // An earlier restore started an hour ahead of the clock, and only a read replica knows.
@@ -243,15 +237,5 @@ func TestRestoreStartsAboveAReadReplicaThatIsAheadOfTheClock(t *testing.T) {
 	seen, backup := today.Add(time.Hour).UnixMicro(), both(restored(ours, 9), hasReader)
 	if got := decide(among(both(backup, claimed(7, 10, seen)), backup, backup)); got.founding == nil || got.founding.Revision <= seen {
 		t.Errorf("it decided %+v, after revision %d was seen", got, seen)
-	}
-}
-
-func TestAnyFoundersHoldKeepsTheVersionOfItsData(t *testing.T) {
-	held := func(s *situation) { s.HoldVersion = compat.Third }
-	for _, version := range []compat.Version{compat.Third, compat.Fourth} {
-		backup := both(restored(0, 9), func(s *situation) { s.disk.Version = version })
-		if got := decide(among(backup, backup, both(backup, held))).founding; got.Version != version {
-			t.Errorf("data of version %d founds a cluster of version %d", version, got.Version)
-		}
 	}
 }

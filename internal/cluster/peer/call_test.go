@@ -56,7 +56,7 @@ func TestErrorsSayWhetherAHandlerRan(t *testing.T) {
 	if _, err := client.Call(t.Context(), to, method, []byte{1}); err == nil || errors.Is(err, ErrNotSent) {
 		t.Errorf("nested: got %v", err)
 	}
-	if _, err := client.Call(t.Context(), to, method+1, nil); !errors.Is(err, ErrNotSent) || !(method + 1).Lacked(err) {
+	if _, err := client.Call(t.Context(), to, method+1, nil); !errors.Is(err, ErrNotSent) {
 		t.Errorf("unknown method: got %v", err)
 	}
 	if _, err := client.Call(t.Context(), to, method, make([]byte, maxRequest+1)); !errors.Is(err, ErrNotSent) {

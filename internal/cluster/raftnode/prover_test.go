@@ -108,15 +108,6 @@ func TestACandidateThatHasForgottenATermGetsNoSecondVoteInIt(t *testing.T) {
 	r.expectSent(2, raftpb.MsgVoteResp, "term 2, index 0")
 }
 
-func TestAnUnprovenVoterAppliesTheRuleForACandidateOfTheThirdRelease(t *testing.T) {
-	r := startRig(t, false)
-	r.hear(raftpb.MsgPreVote, 2, 2, entriesAfter(1, 1, 0, 0, 0))
-	r.hear(raftpb.MsgPreVote, 3, 2, entriesAfter(2, 1, 0, 0, 0))
-	r.hear(raftpb.MsgPreVote, 2, 2, entriesAfter(1, 1, 0, 0, 0))
-	r.expectSent(2, raftpb.MsgPreVoteResp)
-	r.expectSent(3, raftpb.MsgPreVoteResp, "term 2, index 0")
-}
-
 func TestAnUnprovenVoterHelpsOnlyAConfirmedLeaderAndIsProvenByAllOfItsLog(t *testing.T) {
 	r := startRig(t, false)
 	polledTerm := func() (term uint64) {

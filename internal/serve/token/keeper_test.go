@@ -63,12 +63,6 @@ func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) 
 		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
 		Proofs: newProofs(new([]byte)),
 		Wall:   func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
-		Version: func() compat.Version {
-			view := c.Pin()
-			defer view.Release()
-			version, _ := state.ClusterVersion(view)
-			return version
-		},
 		Commit: func(ctx context.Context, command state.Command) state.Result {
 			if c.closed.Load() {
 				return state.Result{Err: rpctypes.ErrGRPCNoLeader}

@@ -2,6 +2,7 @@ package token
 
 import (
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
+	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // newProofs returns one replica's Proofs on a disk, with these peers.
@@ -36,17 +38,21 @@ func runProofs(t *testing.T, disk *[]byte, peers ...*Proofs) *Proofs {
 	return p
 }
 
-// The guesser uses only the token, and what the file holds. The fourth release must still be able to do the same.
+// The guesser uses only the token, and what the file holds.
 func TestBackupAndATokenConfirmNoPasswordWithoutBcrypt(t *testing.T) {
-	for version, want := range map[compat.Version]bool{compat.Fourth: true, compat.Fifth: false} {
-		c := newTrioAt(t, time.Hour, version)
-		k, _ := c.run(1, new(atomic.Int64))
-		token := c.login(k).Token
-		view := c.Pin()
-		if confirmed := strings.Contains(token, auth.Prove(view, auth.ClaimIn(token), "secret")); confirmed != want {
-			t.Errorf("at version %d, one HMAC confirms the password: %t", version, confirmed)
-		}
-		view.Release()
+	c := newTrioAt(t, time.Hour, compat.Fifth)
+	k, _ := c.run(1, new(atomic.Int64))
+	token := c.login(k).Token
+	view := c.Pin()
+	defer view.Release()
+	stored, err := view.Get(schema.MetaBucket, []byte("auth"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := schema.Decoder{Rest: stored}
+	_, _, secret := settings.Uint(), settings.Take(sha256.Size), settings.Bytes()
+	if strings.Contains(token, auth.ProofBy(secret, auth.ClaimIn(token), "secret")) {
+		t.Error("one HMAC confirms the password")
 	}
 }
 

@@ -14,6 +14,7 @@ const (
 	secondRelease = "1a11b0e"
 	thirdRelease  = "9055fe2"
 	fourthRelease = "f7ed10af"
+	fifthRelease  = "00fa7121"
 )
 
 // FirstRelease returns the path of the first release's binary, built from the
@@ -39,6 +40,12 @@ func ThirdRelease(t testing.TB) string {
 func FourthRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, fourthRelease)
+}
+
+// FifthRelease is FirstRelease for the fifth release, the only one that can run beside this build.
+func FifthRelease(t testing.TB) string {
+	t.Helper()
+	return release(t, fifthRelease)
 }
 
 func release(t testing.TB, commit string) string {
