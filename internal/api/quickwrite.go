@@ -28,7 +28,7 @@ func (s *server) takeSimpleWrites(registrar *rpc.Server) {
 				return false
 			}
 			c := s.credentialOf(call)
-			c.Token, _ = auth.Hide(c.Token, s.replica.Version().OrOldest()) // which spares the leader a copy
+			c.Token, _ = auth.Hide(c.Token) // which spares the leader a copy
 			command := simple(c, encoded)
 			if command == nil || clients.Of(call).ResendsWrites {
 				return false

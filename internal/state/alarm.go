@@ -6,7 +6,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -44,13 +43,16 @@ func storeAlarms(b *backend.Batch, alarms []*pb.AlarmMember) {
 
 // checkAlarms refuses what a raised alarm forbids. CORRUPT stops every change of
 // keys or leases but renewal; NOSPACE stops those that need room.
-func checkAlarms(r backend.Reader, k kind, grows bool) error {
+func (u *update) checkAlarms(k kind, grows bool) error {
 	switch k {
 	case kindPut, kindDeleteRange, kindTxn, kindCompact, kindSpendRevision, kindSkipRevisions, kindLeaseGrant, kindLeaseRevoke, kindExpire, kindMirrorChanges, kindWithdraw:
 	default:
-		return checkFrozenAccounts(r, k)
+		if !u.rules.FrozenAccounts {
+			return nil
+		}
+		return checkFrozenAccounts(u.r, k)
 	}
-	alarms, err := storedAlarms(r)
+	alarms, err := storedAlarms(u.r)
 	for _, a := range alarms {
 		if isMirrorAlarm(a) && k != kindCompact && k != kindMirrorChanges {
 			return ErrMirror
@@ -65,7 +67,7 @@ func checkAlarms(r backend.Reader, k kind, grows bool) error {
 	return err
 }
 
-// checkFrozenAccounts has CORRUPT stop changes of users and roles too, from cluster version 5.
+// checkFrozenAccounts has CORRUPT stop changes of users and roles too.
 func checkFrozenAccounts(r backend.Reader, k kind) error {
 	switch k.newRequest().(type) {
 	case *pb.AuthEnableRequest, *pb.AuthDisableRequest,
@@ -73,9 +75,6 @@ func checkFrozenAccounts(r backend.Reader, k kind) error {
 		*pb.AuthRoleAddRequest, *pb.AuthRoleDeleteRequest, *pb.AuthRoleGrantPermissionRequest, *pb.AuthRoleRevokePermissionRequest:
 	default:
 		return nil
-	}
-	if version, err := ClusterVersion(r); err != nil || version < compat.Fifth {
-		return err
 	}
 	alarms, err := storedAlarms(r)
 	if slices.ContainsFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_CORRUPT }) {

@@ -51,6 +51,18 @@ type Effects struct {
 	Quotas *quota.Ledger
 
 	endedJobs []endedJob
+	// rules are read by the batch's first command, and again after a raise of the version.
+	rules      schema.Rules
+	rulesKnown bool
+}
+
+// rulesFor returns the rules by which the next command applies to b.
+func (fx *Effects) rulesFor(b *backend.Batch) (_ schema.Rules, err error) {
+	if !fx.rulesKnown {
+		fx.rules, err = schema.RulesOf(b)
+		fx.rulesKnown = err == nil
+	}
+	return fx.rules, err
 }
 
 func (fx *Effects) omitEvents() { fx.Events, fx.EventsOmitted = nil, true }
@@ -60,6 +72,7 @@ type update struct {
 	query
 	batch   *backend.Batch
 	effects *Effects
+	rules   schema.Rules
 	decoder *requestDecoder
 	caller  *auth.Principal
 	index   uint64
@@ -106,8 +119,13 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func applyWithin(limit int64, b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
+	rules, err := fx.rulesFor(b)
+	if err != nil {
+		return Result{}, err
+	}
 	w := workspaces.Get().(*workspace)
 	w.update = newUpdate(b, index, wantReply, fx)
+	w.rules = rules
 	w.limit, w.update.decoder = limit, &w.decoder
 	result, err := w.run(term, cmd)
 	if w.update = (update{}); result.unread == nil { // which keeps the request
@@ -149,11 +167,11 @@ func isRefusal(err error) bool {
 
 func (u *update) apply(cmd Command, result *Result) error {
 	e, err := cmd.open()
-	if err == nil && e.kind == kindMembers {
-		err = u.beginUnmarked()
-	}
 	if err != nil {
 		return err
+	}
+	if e.kind == kindMembers && u.rules.MemberChangeRecords {
+		u.endUnmarkedHere(u.index)
 	}
 	if err := u.admit(cmd, &e); err != nil {
 		return err
@@ -161,7 +179,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 	if u.caller, err = auth.Identify(u.r, e.credential); err != nil {
 		return err
 	}
-	if err := checkAlarms(u.r, e.kind, cmd.Grows()); err != nil {
+	if err := u.checkAlarms(e.kind, cmd.Grows()); err != nil {
 		return err
 	}
 	switch e.kind {

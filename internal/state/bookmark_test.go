@@ -46,7 +46,7 @@ func TestStepsEndAlikeWithABookmarkAndWithout(t *testing.T) {
 			w.begin()
 			want, wantErr := w.do(req)
 			command := w.prompt.command(Server, req).AsJob()
-			command.Bound(compat.Fourth)
+			command.Bound()
 			w.crawling.applyCommand(command, false)
 			begun := w.prompt.applyCommand(command, true)
 			for read(w.prompt, JobIn) != 0 {

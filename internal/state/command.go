@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +29,7 @@ const (
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
 	flagWide    = 1 << 3 // likewise, for the first two
 	flagJob     = 1 << 4 // means nothing before JobsSince
-	flagStamped = 1 << 7 // never set before StampsSince
+	flagStamped = 1 << 7
 )
 
 // An envelope is a Command taken apart. Its slices point into the command.
@@ -168,36 +167,6 @@ func grows(req proto.Message) bool {
 		return hasPut(req)
 	}
 	return false
-}
-
-// A Warrant is the reason for which keep-alives may be renewed. In a cluster at
-// version 1 they enter the log without their clients' credentials.
-type Warrant uint8
-
-const (
-	// Authorised keep-alives have each passed a linearizable [Query].
-	Authorised Warrant = iota
-	// AuthOff keep-alives were not checked, as their replica's file has
-	// authentication off. They end in [ErrAuthIsOn] if that file was out of date.
-	AuthOff
-	// Presented keep-alives carry their credentials: see [KeepAlives].
-	Presented
-)
-
-// ErrAuthIsOn refuses keep-alives whose warrant is [AuthOff].
-var ErrAuthIsOn = rpctypes.ErrGRPCInvalidAuthToken
-
-// Renew encodes keep-alives that are [Authorised] or [AuthOff].
-func Renew(w Warrant, ids []int64) Command {
-	e := envelope{kind: kindRenew, credential: Server}
-	if w == AuthOff {
-		e.credential = auth.Invalid
-	}
-	cmd := e.seal(9 * len(ids))
-	for _, id := range ids {
-		cmd = schema.AppendInt(cmd, id)
-	}
-	return cmd
 }
 
 // ChangeMembers encodes a change of membership.

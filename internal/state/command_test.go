@@ -64,7 +64,7 @@ func FuzzCommand(f *testing.F) {
 	for _, cmd := range []Command{
 		n.command(Server, guarded), n.command(n.login("alice"), putLeased("b", 1)), n.command(Credential{CommonName: "alice"}, del("a", "b")),
 		n.command(Server, &pb.AuthRoleGrantPermissionRequest{Name: "alice", Perm: readWrite("x", "y")}),
-		Renew(Authorised, []int64{1, 2}), Expire([]LeaseStamp{{1, 10}}), ChangeMembers(Server, MemberChange{MemberAdd, 1, Member{ID: 2}}),
+		oldRenewal([]int64{1, 2}), Expire([]LeaseStamp{{1, 10}}), ChangeMembers(Server, MemberChange{MemberAdd, 1, Member{ID: 2}}),
 	} {
 		f.Add([]byte(cmd))
 	}
@@ -94,7 +94,7 @@ func FuzzCommand(f *testing.F) {
 		if plain := Command(cmd); plain.Check(compat.Newest) == nil && !plain.Stamped() {
 			stamp := Stamp{Batch: 1 << 60, Place: 300, Scope: Scope{Term: 1, After: 1 << 40}, Heavy: true}
 			cmd = plain.AppendStamped(nil, stamp)
-			got, _ := Command(cmd).WithoutTokens(compat.Newest).Stamp()
+			got, _ := Command(cmd).WithoutTokens().Stamp()
 			if _, stampedHash := apply(true); got != stamp || stampedHash != hash {
 				t.Fatalf("the stamp came back as %+v, and made the hash %x in place of %x", got, stampedHash, hash)
 			}

@@ -18,13 +18,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
-
-// WithdrawalsSince is the cluster version that brought those lists, and [Withdrawal].
-const WithdrawalsSince = compat.Fifth
 
 const (
 	// mostCalls bounds a list. Past it, the oldest calls are merged into one that is never withdrawn.
@@ -158,8 +154,8 @@ func (u *update) noteCalls(old, next *version) error {
 }
 
 func (u *update) addCall(old, next *version) error {
-	if version, err := ClusterVersion(u.r); err != nil || version < WithdrawalsSince {
-		return err
+	if !u.rules.ContenderLists {
+		return nil
 	}
 	calls, err := callsOn(u.r, old)
 	if old.live() && (calls == nil || calls[0] == takenOver) {
@@ -196,11 +192,10 @@ func (u *update) admitContender(req proto.Message) error {
 	case calls != nil:
 		return u.dropCalls(&v)
 	}
-	version, err := ClusterVersion(u.r)
-	if version >= WithdrawalsSince {
+	if u.rules.ContenderLists {
 		storeCalls(u.batch, callsKey(&v), []call{takenOver})
 	}
-	return err
+	return nil
 }
 
 // admitUnlistedWithdrawal refuses the transaction with which a call that has no ID withdraws, if its key has been taken over.

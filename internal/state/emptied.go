@@ -6,7 +6,6 @@ package state
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
@@ -27,12 +26,7 @@ func (u *update) noteEmptied(op *pb.RequestOp) {
 
 // eachUnemptied gives do the parts of a range that a deletion has to look at, in order. All are in etcd's notation.
 func (u *update) eachUnemptied(key, end []byte, do func(key, end []byte) error) error {
-	if len(u.emptied) == 0 || len(end) == 0 {
-		return do(key, end)
-	}
-	if version, err := ClusterVersion(u.r); err != nil {
-		return err
-	} else if version < compat.Fifth {
+	if len(u.emptied) == 0 || len(end) == 0 || !u.rules.SkipEmptiedRanges {
 		return do(key, end)
 	}
 	for _, s := range u.emptied.Gaps(schema.SpanOf(key, end)) {

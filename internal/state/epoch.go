@@ -55,8 +55,8 @@ func Epochs(r backend.Reader) (epoch.History, error) {
 
 // recordEpoch adds an epoch, and drops the oldest from the history if there are too many.
 func recordEpoch(b *backend.Batch, e epoch.Epoch) error {
-	version, err := ClusterVersion(b)
-	if err != nil || version < EpochsSince {
+	rules, err := schema.RulesOf(b)
+	if err != nil || !rules.Epochs {
 		return err
 	}
 	h, err := Epochs(b)
@@ -64,7 +64,7 @@ func recordEpoch(b *backend.Batch, e epoch.Epoch) error {
 		return err
 	}
 	for h = h.Undigested().Open(e); len(h.Epochs) > epoch.Kept; h.Epochs = h.Epochs[1:] {
-		if version >= compat.Fifth {
+		if rules.OldEpochs {
 			b.Put(schema.MetaBucket, oldEpochKey(h.Epochs[0]), binary.AppendUvarint(nil, h.Epochs[1].First))
 		}
 	}
@@ -86,7 +86,8 @@ func WentOnFrom(r backend.Reader, old epoch.History) (bool, error) {
 // BeginRecords starts the digest, and the records of epochs and of former members, at b's last entry, whose epoch has this ID.
 // That is the cluster's own at a founding, which so parts from any history that it was restored from.
 func BeginRecords(b *backend.Batch, id uint64) error {
-	if version, err := ClusterVersion(b); err != nil || version < EpochsSince {
+	rules, err := schema.RulesOf(b)
+	if err != nil || !rules.Epochs {
 		return err
 	}
 	mark := b.Mark()

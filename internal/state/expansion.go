@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -91,9 +90,9 @@ func (c Command) Expansion(r backend.Reader, limit int64) (bytes int64) {
 }
 
 // Bound turns a transaction that expands into the kind that is limited in what
-// it copies, if a cluster at that version has the kind. It changes c in place.
-func (c Command) Bound(cluster compat.Version) {
-	if c.Expands() && kind(c[1]) == kindTxn && cluster >= kindBoundedTxn.since() {
+// it copies. It changes c in place.
+func (c Command) Bound() {
+	if c.Expands() && kind(c[1]) == kindTxn {
 		c[0], c[1] = byte(kindBoundedTxn.since()), byte(kindBoundedTxn)
 	}
 }

@@ -96,7 +96,7 @@ func TestFileHoldsExactlyTheEntriesUpToItsIndex(t *testing.T) {
 		n.command(Server, put("counter", "")), nil, n.command(Server, put("counter", "")),
 		n.command(Server, &pb.LeaseGrantRequest{TTL: 5}), n.command(Server, &pb.LeaseGrantRequest{ID: 1, TTL: 5}),
 		n.command(Server, txn(put("counter", ""), putLeased("k", 404))), n.command(Server, putLeased("k", 1)),
-		n.command(Server, &pb.AlarmRequest{}), Renew(Authorised, []int64{1}), Expire([]LeaseStamp{{1, 10}}),
+		n.command(Server, &pb.AlarmRequest{}), oldRenewal([]int64{1}), Expire([]LeaseStamp{{1, 10}}),
 		ChangeMembers(Server, MemberChange{Kind: MemberAdd, Member: Member{ID: 2}}),
 		n.command(Server, &pb.AuthRoleAddRequest{Name: "r"}), n.command(Server, compact(3)),
 		{1}, n.command(Server, raise(pb.AlarmType_NOSPACE)),

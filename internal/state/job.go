@@ -50,7 +50,7 @@ func (c Command) WaitsForJob() bool {
 	return c.MayBeJob() || c.Compacts() || c.limitsWrites() || c.kind() == kindWithdraw || c.kind() >= kindAuthEnable && c.kind() <= kindRoleRevokePermission
 }
 
-// limitsWrites reports whether the command is an alarm or a quota. Below version 5, one that is in the log passes a job.
+// limitsWrites reports whether the command is an alarm or a quota.
 func (c Command) limitsWrites() bool { return c.kind() == kindAlarm || c.kind() == kindChangeQuota }
 
 func requireNoJob(r backend.Reader) error {
@@ -76,10 +76,8 @@ func (u *update) admit(cmd Command, e *envelope) error {
 	if !cmd.WaitsForJob() {
 		return nil
 	}
-	if cmd.limitsWrites() {
-		if version, err := ClusterVersion(u.r); err != nil || version < compat.Fifth {
-			return err
-		}
+	if cmd.limitsWrites() && !u.rules.LimitsWaitForJobs {
+		return nil
 	}
 	if err := requireNoJob(u.r); err != nil {
 		return err
@@ -88,10 +86,9 @@ func (u *update) admit(cmd Command, e *envelope) error {
 	if e.kind == kindPut && !flagged {
 		return nil // it is short by any rule
 	}
-	version, err := ClusterVersion(u.r)
-	u.countsTasks = version >= JobsSince
-	e.beginsJob = flagged && u.countsTasks
-	return err
+	u.countsTasks = u.rules.Jobs
+	e.beginsJob = flagged && u.rules.Jobs
+	return nil
 }
 
 // beginJob makes a command that has been authorised the job.

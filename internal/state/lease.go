@@ -177,20 +177,6 @@ func decodeInts(body []byte) ([]int64, error) {
 	return ints, nil
 }
 
-func (u *update) renew(body []byte) (ttls []int64, err error) {
-	ids, err := decodeInts(body)
-	if err != nil {
-		return nil, err
-	}
-	ttls = make([]int64, len(ids))
-	for i, id := range ids {
-		if ttls[i], err = u.renewLease(LeaseStamp{id, u.index}, 0); err != nil {
-			return nil, err
-		}
-	}
-	return ttls, nil
-}
-
 // renewLease returns a TTL of 0 for an unknown lease.
 func (u *update) renewLease(s LeaseStamp, client uint32) (ttl int64, _ error) {
 	value, err := u.batch.Recall(schema.LeaseBucket, uint64(s.ID), make([]byte, 0, 32))

@@ -19,8 +19,8 @@ func leasesByOwner(r backend.Reader) (map[uint64]int64, error) {
 // admitLease refuses a grant past its user's cap, and otherwise counts it. It returns the lease's owner, if it has one.
 func (u *update) admitLease() (owner uint64, _ error) {
 	user, ledger := u.caller.Name(), u.effects.Quotas
-	if version, err := ClusterVersion(u.r); version < QuotasSince || user == "" {
-		return 0, err
+	if !u.rules.LeaseOwners || user == "" {
+		return 0, nil
 	}
 	limit, err := ledger.CapOf(u.r, user, u.caller.IsRoot())
 	if err == nil && limit.Leases != quota.Unlimited && ledger.Leases == nil {

@@ -1,14 +1,12 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -55,9 +53,6 @@ const (
 	holdAutomatic                 // by the leader, unless the hold has changed since it decided
 	holdSetAside                  // like holdCounted, but it also says what is spare, and may follow the end
 )
-
-// SpareSince is the cluster version that brought [SetAside].
-const SpareSince = compat.Fifth
 
 // HoldLeases encodes an operator's hold, which replaces any other. With no time it is a release.
 func HoldLeases(c Credential, d time.Duration) Command {
@@ -136,8 +131,8 @@ func (u *update) changeHold(body []byte) error {
 	case verb == holdCommanded && !next.Held() && !now.Held():
 		return ErrNotHeld
 	case verb == holdSetAside:
-		if version, err := ClusterVersion(u.r); err != nil || version < SpareSince {
-			return cmp.Or(err, schema.ErrMalformed)
+		if !u.rules.SpareHoldTime {
+			return schema.ErrMalformed
 		}
 		if next.Changed != now.Changed || next.Held() != now.Held() {
 			return nil

@@ -1,21 +1,18 @@
 package state
 
 // An expiry must be dropped if its lease has been renewed since the leader found it due. For that, the
-// file need only record the renewals of leases that are about to end. So from cluster version 4, a lease's
+// file need only record the renewals of leases that are about to end. So a lease's
 // first keep-alive takes its stamp away, and later ones write nothing. To end such a lease, the leader stamps it,
 // applies that, and names the stamp in an expiry only if the lease is still due. A keep-alive takes that stamp away too.
 
 import (
 	"math"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
 // Unstamped is in place of the index of a lease whose renewals are not recorded. No expiry ends such a lease.
 const Unstamped = math.MaxInt64
-
-const unstampedSince = compat.Fourth
 
 // StampLeases encodes the stamping of leases that are [Unstamped]. It renews none, and leaves other leases alone.
 func StampLeases(leases []LeaseStamp) Command { return encodeStamps(kindStampLeases, leases) }
@@ -40,10 +37,9 @@ func (u *update) stampLeases(body []byte) error {
 }
 
 // renewalStamp returns what a keep-alive leaves as its lease's stamp.
-func (u *update) renewalStamp() (uint64, error) {
-	version, err := ClusterVersion(u.r)
-	if version >= unstampedSince {
-		return Unstamped, err
+func (u *update) renewalStamp() uint64 {
+	if u.rules.UnstampedLeases {
+		return Unstamped
 	}
-	return u.index, err
+	return u.index
 }

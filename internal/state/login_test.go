@@ -61,26 +61,25 @@ func TestTokensAreHiddenFromTheThirdVersionOn(t *testing.T) {
 	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 9})
 	alice := n.login("alice")
 	write, renewal := n.command(alice, put("a", "")), KeepAlives([]KeepAlive{{ID: 1, Credential: alice}})
-	same(t, "write at version 2", write.WithoutTokens(compat.Second), write)
-	wantError(t, n.applyCommand(write.WithoutTokens(compat.Third), true).Err, invalid) // as the second release has it
+	wantError(t, n.applyCommand(write.WithoutTokens(), true).Err, invalid) // as the second release has it
 
 	n.upgrade()
 	for _, command := range []Command{write, renewal} {
 		before := bytes.Clone(command)
-		hidden := command.WithoutTokens(compat.Third)
+		hidden := command.WithoutTokens()
 		same(t, "the original", []byte(command), before)
 		same(t, "token shown", bytes.Contains(hidden, []byte(strings.Split(alice.Token, ".")[2])), false)
 		got, want := n.applyCommand(hidden, true), n.applyCommand(command, true)
 		n.check(got.Err)
 		same(t, "TTLs", got.TTLs, want.TTLs)
 	}
-	logged, _, err := write.WithoutTokens(compat.Third).Decode()
+	logged, _, err := write.WithoutTokens().Decode()
 	n.check(err)
 	for _, token := range []string{logged.Token, "2" + logged.Token[1:], auth.ClaimIn(logged.Token)} {
 		n.expectToken(token, invalid)
 	}
 	n.report(auth.ClockReading{Now: 2 * time.Hour})
-	wantError(t, n.applyCommand(write.WithoutTokens(compat.Third), true).Err, invalid)
+	wantError(t, n.applyCommand(write.WithoutTokens(), true).Err, invalid)
 }
 
 // The first release keeps no record of its tokens, so nothing tells a true one from this.

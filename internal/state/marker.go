@@ -5,7 +5,6 @@ package state
 // (raftnode/membership.go), which the log would otherwise show.
 
 import (
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -25,15 +24,6 @@ func LastUnmarked(r backend.Reader) (Unmarked, error) {
 		return Unmarked{}, schema.Damaged("malformed span of the last change of members")
 	}
 	return span, nil
-}
-
-// beginUnmarked notes that this entry is a change of members.
-func (u *update) beginUnmarked() error {
-	version, err := ClusterVersion(u.r)
-	if err == nil && version >= compat.Third {
-		u.endUnmarkedHere(u.index)
-	}
-	return err
 }
 
 // extendUnmarked notes that this entry is a leader's first.

@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -135,9 +134,7 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if version, err := ClusterVersion(u.r); err != nil {
-		return nil, err
-	} else if version < compat.Third {
+	if !u.rules.MemberChangeRecords {
 		change.Member.Moved = 0
 	}
 	wasListed := Lists(members, change.ID)

@@ -5,7 +5,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -39,8 +38,9 @@ func authorize(r backend.Reader, p *auth.Principal, req proto.Message) error {
 		if err := authorizeTxn(r, p, req, map[int64]bool{}); err != nil || p.Authenticated() == nil {
 			return err
 		}
-		// It names no key, and below version 5 that needs no login.
-		if version, err := ClusterVersion(r); err != nil || version < compat.Fifth {
+		// It names no key, and has no login.
+		rules, err := schema.RulesOf(r)
+		if err != nil || !rules.EmptyTxnNeedsLogin {
 			return err
 		}
 		return p.Authenticated()

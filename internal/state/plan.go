@@ -51,7 +51,11 @@ func (p *Plan) Next(r backend.Reader, work int64) (Command, error) {
 		return nil, nil
 	}
 	j.until, j.most = endOfJob, max(work, 1)
-	u := update{query: newGuess(r, 0), effects: new(Effects)}
+	rules, err := schema.RulesOf(r)
+	if err != nil {
+		return nil, err
+	}
+	u := update{query: newGuess(r, 0), effects: new(Effects), rules: rules}
 	switch err := u.resume(j, new(Result)); {
 	case err == nil, isRefusal(err):
 		j.at = endOfJob

@@ -191,7 +191,7 @@ func (w *world) lease(t *rapid.T) {
 
 func (w *world) renew(t *rapid.T, ids []int64) {
 	var ttls []int64
-	result := w.apply(t, Renew(Authorised, ids), func() {
+	result := w.apply(t, oldRenewal(ids), func() {
 		for _, id := range ids {
 			l, ok := w.leases[id]
 			if l.Renewed = w.index; ok {

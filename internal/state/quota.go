@@ -11,15 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
-
-// QuotasSince is the cluster version that brought quotas, rate limits and the lease hold.
-const QuotasSince = compat.Fourth
 
 // ChangeQuota encodes a change of a quota, a cap or a rate.
 func ChangeQuota(c Credential, change quota.Change) Command {
@@ -132,7 +128,7 @@ type (
 	quotaListResponse = wrapperspb.StringValue
 )
 
-// ListQuotas returns the request for a [quota.Report], which [Query] answers from [QuotasSince].
+// ListQuotas returns the request for a [quota.Report], which [Query] answers.
 // During a job it ends in [ErrBehindJob].
 func ListQuotas() proto.Message { return new(quotaListRequest) }
 

@@ -11,7 +11,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -42,11 +41,8 @@ func (u *update) admitBranch(b branch) error {
 }
 
 func (u *update) checksInSteps() (bool, error) {
-	if u.job == nil {
+	if u.job == nil || !u.rules.SteppedQuotaChecks {
 		return false, nil
-	}
-	if version, err := ClusterVersion(u.r); version < compat.Fifth {
-		return false, err
 	}
 	return quota.Any(u.r)
 }

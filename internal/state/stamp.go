@@ -7,13 +7,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
 const (
-	// StampsSince is the cluster version from which commands may have a Stamp.
-	StampsSince = compat.Fourth
 	// MaxStampBytes is the most that a Stamp adds to a command.
 	MaxStampBytes = 8 + binary.MaxVarintLen32 + 2*binary.MaxVarintLen64 + 1
 

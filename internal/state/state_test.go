@@ -203,7 +203,7 @@ func TestAlarms(t *testing.T) {
 	for _, req := range slices.Concat(growing, shrinking, []proto.Message{&pb.LeaseRevokeRequest{ID: 1}}) {
 		wantError(t, n.try(Server, req).Err, rpctypes.ErrGRPCCorrupt)
 	}
-	same(t, "renewal", n.applyCommand(Renew(Authorised, []int64{1}), true).TTLs, []int64{minTTL})
+	same(t, "renewal", n.applyCommand(oldRenewal([]int64{1}), true).TTLs, []int64{minTTL})
 
 	for _, a := range read(n, Alarms) {
 		n.do(&pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: a.MemberID, Alarm: a.Alarm})
@@ -253,7 +253,7 @@ func TestHashSeesEveryKindOfState(t *testing.T) {
 	n := newNode(t)
 	seen := map[uint64]bool{n.hash(): true}
 	for i, cmd := range []Command{
-		n.command(Server, put("a", "")), n.command(Server, &pb.LeaseGrantRequest{ID: 1}), Renew(Authorised, []int64{1}),
+		n.command(Server, put("a", "")), n.command(Server, &pb.LeaseGrantRequest{ID: 1}), oldRenewal([]int64{1}),
 		n.command(Server, compact(1)), n.command(Server, &pb.AuthRoleAddRequest{Name: "r"}), n.command(Server, raise(pb.AlarmType_NOSPACE)),
 		ChangeMembers(Server, MemberChange{MemberPublish, 1, Member{Name: "renamed"}}),
 	} {

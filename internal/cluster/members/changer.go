@@ -71,7 +71,7 @@ func (c *Changer) commit(ctx context.Context, command state.Command) (result sta
 	err = c.Leader.Forwarder.Run(ctx, route.Request{
 		Timeout: searchElections*c.Leader.Forwarder.ElectionTimeout + handOver,
 		Here: func(ctx context.Context) (err error) {
-			result, err = c.Node.ChangeMembers(ctx, command.WithoutTokens(c.Store.Version()))
+			result, err = c.Node.ChangeMembers(ctx, command.WithoutTokens())
 			return err
 		},
 		There: func(ctx context.Context, to peer.Address) (err error) {

@@ -44,7 +44,7 @@ func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 		time.Sleep(lag)
 		for range 2 * ttl {
 			time.Sleep(time.Second)
-			store.Apply(state.Renew(state.Authorised, []int64{1}))
+			store.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1, Credential: state.Server}}))
 		}
 		if proposed[1].Load() || !proposed[2].Load() {
 			t.Errorf("an expiry was proposed for the renewed lease: %v; for the abandoned one: %v", proposed[1].Load(), proposed[2].Load())

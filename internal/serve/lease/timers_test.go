@@ -95,7 +95,9 @@ func interrupt(hook *func([]state.LeaseStamp), stamps []state.LeaseStamp) {
 
 func (f *fixture) grant(id, ttl int64) { f.Do(&pb.LeaseGrantRequest{ID: id, TTL: ttl}) }
 
-func (f *fixture) renew(id int64) { f.Apply(state.Renew(state.Authorised, []int64{id})) }
+func (f *fixture) renew(id int64) {
+	f.Apply(state.KeepAlives([]state.KeepAlive{{ID: id, Credential: state.Server}}))
+}
 
 func (f *fixture) leases() (count int) {
 	view := f.Pin()

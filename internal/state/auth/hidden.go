@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
@@ -14,10 +13,9 @@ import (
 // machine, holds nothing that the file does not, and [Present] refuses it from a client.
 const hiddenPrefix = "3."
 
-// Hide returns the hidden form of a session's token, if a cluster at that version applies it.
-// A proof shows that the cluster has got that far, even if this replica has yet to learn it.
-func Hide(token string, cluster compat.Version) (_ string, hidden bool) {
-	if !strings.HasPrefix(token, sessionPrefix) || cluster < compat.Third && ProofIn(token) == "" {
+// Hide returns the hidden form of a session's token.
+func Hide(token string) (_ string, hidden bool) {
+	if !strings.HasPrefix(token, sessionPrefix) {
 		return token, false
 	}
 	ref, claim := splitSessionToken(token)
@@ -40,9 +38,11 @@ func digestIn(private string) (digest tokenDigest) {
 
 // hiddenHolder refuses what a replica of an earlier release would.
 func (a settings) hiddenHolder(token string) (*Principal, error) {
-	if version, err := schema.ClusterVersion(a.r); err != nil {
+	rules, err := schema.RulesOf(a.r)
+	if err != nil {
 		return nil, err
-	} else if version < compat.Third {
+	}
+	if !rules.HiddenTokens {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	return a.sessionHolder(token)
