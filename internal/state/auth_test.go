@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -127,8 +128,9 @@ func TestPermissions(t *testing.T) {
 	expect(Credential{}, append(denied, allowed...), rpctypes.ErrGRPCUserEmpty)
 	expect(Credential{Token: "x", CommonName: "root"}, allowed, rpctypes.ErrGRPCInvalidAuthToken)
 	expect(Credential{CommonName: "stranger"}, allowed[:7], rpctypes.ErrGRPCPermissionDenied)
-	wantError(t, n.applyCommand(ChangeMembers(alice, MemberChange{Kind: MemberAdd, Member: Member{ID: 2}}), true).Err, rpctypes.ErrGRPCPermissionDenied)
 	same(t, "hash after refusals", n.hash(), before)
+	// The file records even a refused change of members, so this one changes the hash.
+	wantError(t, n.applyCommand(ChangeMembers(alice, MemberChange{Kind: MemberAdd, Member: Member{ID: 2}}), true).Err, rpctypes.ErrGRPCPermissionDenied)
 
 	v := n.Pin()
 	defer v.Release()
@@ -172,7 +174,7 @@ func TestWhatEndsAToken(t *testing.T) {
 		"disabling and enabling": {[]proto.Message{&pb.AuthDisableRequest{}, &pb.AuthEnableRequest{}}, rpctypes.ErrGRPCInvalidAuthToken},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, n := range []*node{newNode(t), newUpgradedNode(t)} {
+			for _, n := range []*node{newNodeAt(t, compat.First), newNode(t)} {
 				n.enableAuth()
 				n.addUser("alice", readWrite("a", ""))
 				alice := n.login("alice")
@@ -186,7 +188,7 @@ func TestWhatEndsAToken(t *testing.T) {
 }
 
 func TestAlteredTokens(t *testing.T) {
-	n := newUpgradedNode(t)
+	n := newNode(t)
 	n.enableAuth()
 	n.addUser("alice", readWrite("a", ""))
 	token := n.login("alice").Token

@@ -206,7 +206,7 @@ func BenchmarkLargeDeletion(b *testing.B) {
 
 // BenchmarkMayRead times the permission check with a user for each machine.
 func BenchmarkMayRead(b *testing.B) {
-	n := newUpgradedNode(b)
+	n := newNode(b)
 	n.enableAuth()
 	credentials, own := make([]Credential, hotKeys), make([][]byte, hotKeys)
 	for i := range hotKeys {

@@ -35,7 +35,7 @@ func (w *world) busyTxn(t *rapid.T, depth int) *pb.TxnRequest {
 // One replica always has the last step's bookmark, and the other never.
 func TestStepsEndAlikeWithABookmarkAndWithout(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := &world{newModel(), newNode(t), newNode(t)}
+		w := &world{newModel(), newNodeAt(t, compat.First), newNodeAt(t, compat.First)}
 		w.apply(t, RaiseVersion(rapid.SampledFrom([]compat.Version{compat.Fifth, compat.Fourth}).Draw(t, "version")), func() {})
 		w.write(t, put("0", "kept"))
 		for range 5 {
@@ -69,7 +69,6 @@ func TestStepsEndAlikeWithABookmarkAndWithout(t *testing.T) {
 // Promises: size-4.
 func TestALateStepOfATransactionCostsAsMuchAsAnEarlyOne(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	compared := forKeys(20000, func(key string) proto.Message {
 		return &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte(key)}}, Success: txn(txn(put(key, ""))).Success}
 	})
@@ -88,7 +87,6 @@ func TestALateStepOfATransactionCostsAsMuchAsAnEarlyOne(t *testing.T) {
 func TestDeletingARangeOfDeadKeysAgainTakesNoMoreSteps(t *testing.T) {
 	steps := func(ops []proto.Message) int {
 		n := newNode(t)
-		n.upgrade()
 		n.putKeys(10000)
 		n.do(del("0", "1"))
 		n.applyCommand(n.command(Server, nest(ops)).AsJob(), false)
@@ -108,7 +106,6 @@ func TestDeletingARangeOfDeadKeysAgainTakesNoMoreSteps(t *testing.T) {
 
 func TestDeletionAroundAnEmptiedRangeGoesOnWhereItSpilled(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	n.crowd(8000)
 	b := n.BeginLarge(t.Context())
 	_, err := Apply(b, b.Mark().Index+1, b.Mark().Term, n.command(Server, txn(del("k0079", "k00791"), del("k", "l"))), false, new(Effects))
@@ -121,7 +118,6 @@ func TestDeletionAroundAnEmptiedRangeGoesOnWhereItSpilled(t *testing.T) {
 // Promises: size-4.
 func TestTransactionThatIsLongToDecodeBeginsAJob(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	for name, part := range map[string]proto.Message{"reads": keys("k", ""), "transactions": txn()} {
 		for count, long := range map[int]bool{1000: false, 40000: true} {
 			req := &pb.TxnRequest{Failure: nest(slices.Repeat([]proto.Message{part}, count)).Success}

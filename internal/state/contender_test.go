@@ -16,8 +16,7 @@ type contest struct{ *node }
 const contenderKey, contenderLease = "l/1f", 0x1f
 
 func newContest(t *testing.T, version compat.Version) contest {
-	n := newNode(t)
-	n.applyCommand(RaiseVersion(version), false)
+	n := newNodeAt(t, version)
 	n.do(&pb.LeaseGrantRequest{ID: contenderLease, TTL: 60}, put("l/holder", ""))
 	return contest{n}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestFormerMembersAreRecordedFromTheFourthVersionOn(t *testing.T) {
-	s := statetest.New(t)
+	s := statetest.NewAt(t, compat.First)
 	change := func(kind state.MemberChangeKind, id, next uint64) uint64 {
 		return s.Apply(state.ChangeMembers(state.Server, state.MemberChange{Kind: kind, ID: id, Member: state.Member{ID: next}})).Index
 	}

@@ -10,7 +10,7 @@ import (
 //
 // Promises: upgrade-2.
 func TestRaiseBehindAHoldDoesNothing(t *testing.T) {
-	n := newNode(t)
+	n := newNodeAt(t, compat.First)
 	for i, step := range []struct {
 		command Command
 		want    compat.Version

@@ -11,8 +11,7 @@ import (
 // An entry in a log of the fourth release must apply as it did.
 func TestAlarmsAndQuotasWaitForAJobFromVersion5(t *testing.T) {
 	for version, want := range map[compat.Version]error{compat.Fourth: nil, compat.Fifth: ErrBehindJob} {
-		n := newNode(t).fillForJobs(1)
-		n.applyCommand(RaiseVersion(version), false)
+		n := newNodeAt(t, version).fillForJobs(1)
 		limits := []Command{setQuota("a", 0, 0), n.command(Server, raise(pb.AlarmType_CORRUPT))}
 		n.applyCommand(n.command(Server, txn(del("k", "l"), put("a", ""))).AsJob(), false)
 		n.takeSteps(10, 1)

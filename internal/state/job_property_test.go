@@ -55,7 +55,6 @@ var narrowUser = Credential{CommonName: "narrow"}
 
 func newJobWorld(t *rapid.T) *jobWorld {
 	w := &jobWorld{world{newModel(), newNode(t), newNodeSweeping(t, crawlingSweep)}, newNode(t), newNode(t)}
-	w.applyToAll(RaiseVersion(JobsSince))
 	for _, name := range []string{"root", "narrow", "other"} {
 		w.administer(&pb.AuthUserAddRequest{Name: name, Options: &authpb.UserAddOptions{NoPassword: true}})
 	}

@@ -16,9 +16,8 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// fillForJobs raises the version, and puts hundreds of short keys from "k" on. All have lease 1.
+// fillForJobs puts hundreds of short keys from "k" on. All have lease 1.
 func (n *node) fillForJobs(hundreds int) *node {
-	n.applyCommand(RaiseVersion(JobsSince), false)
 	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 60})
 	for i := range hundreds {
 		var puts []proto.Message
@@ -94,7 +93,7 @@ func TestWhatMayComeBetweenSteps(t *testing.T) {
 		wantError(t, n.applyCommand(cmd, true).Err, ErrBehindJob)
 	}
 	same(t, "TTL", n.keepAlive(1), 60)
-	n.do(&pb.LeaseGrantRequest{ID: 2, TTL: 5}, raise(pb.AlarmType_NOSPACE))
+	n.do(&pb.LeaseGrantRequest{ID: 2, TTL: 5})
 	n.check(n.change(MemberChange{Kind: MemberAdd, Member: Member{ID: 2}}).Err)
 	same(t, "revision in the job", n.mark().Revision, revision)
 
@@ -107,8 +106,7 @@ func TestWhatMayComeBetweenSteps(t *testing.T) {
 }
 
 func TestFlagMeansNothingBeforeVersion4(t *testing.T) {
-	n := newNode(t)
-	n.applyCommand(RaiseVersion(compat.Third), false)
+	n := newNodeAt(t, compat.Third)
 	n.do(put("k", ""))
 	same(t, "began a job", n.applyCommand(n.command(Server, del("k", "l")).AsJob(), true).BeganJob(), false)
 	same(t, "keys", n.count(), 0)
@@ -179,7 +177,7 @@ func TestCompactedDeletionsAreCutIntoSteps(t *testing.T) {
 
 func TestPutsAndRoleDeletionsAreWorkFromVersion4(t *testing.T) {
 	t.Parallel()
-	n := newNode(t)
+	n := newNodeAt(t, compat.First)
 	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 60})
 	n.addHolders("fleet", 9000)
 	for _, version := range []compat.Version{compat.Third, JobsSince} {

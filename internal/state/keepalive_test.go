@@ -107,7 +107,6 @@ func TestRenewalsFollowEveryChangeOfKeysAndRights(t *testing.T) {
 // A job shows a key some steps before it puts that on its lease's own list.
 func TestAKeyThatAJobAttachesCountsForRenewalsOnceItShows(t *testing.T) {
 	s, _ := leasedStore(t)
-	s.Apply(state.RaiseVersion(state.JobsSince))
 	s.Do(&pb.LeaseGrantRequest{ID: 3, TTL: 30})
 	attach := new(pb.TxnRequest)
 	for i, key := range []string{"x", "y", "z"} {

@@ -14,7 +14,6 @@ import (
 
 func TestTransactionOfManyPutsNamesItsBranchAndAnswersEach(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	absent := &pb.Compare{Key: []byte("absent"), Result: pb.Compare_GREATER}
 	for _, count := range []int{255, 256, 300, 600, 1100, 2048} {
 		puts := txn(forKeys(count, func(key string) proto.Message { return put(key, "") })...).Success
@@ -91,8 +90,6 @@ func TestCheckForDuplicateKeysCostsAlikeInAnyOrderAndAtAnyDepth(t *testing.T) {
 
 func TestManyDeletionsCostAlikeBesideAQuota(t *testing.T) {
 	free, limited := newNode(t), newNode(t)
-	free.upgrade()
-	limited.upgrade()
 	limited.check(limited.applyCommand(setQuota("z", 1000, 1000), true).Err)
 	req := nest(append(deletions(80000), put("z", "")))
 	costsAlike(t, "with a quota, the transaction", func() { free.do(req) }, func() { limited.do(req) })
@@ -108,8 +105,7 @@ func (n *node) countAll() int64 {
 
 func TestDeletingALargeRangeAgainTakesNoMoreSteps(t *testing.T) {
 	steps := func(version compat.Version, times int) int {
-		n := newNode(t)
-		n.check(n.applyCommand(RaiseVersion(version), true).Err)
+		n := newNodeAt(t, version)
 		n.putKeys(10000)
 		n.applyCommand(n.command(Server, txn(slices.Repeat([]proto.Message{del("0", "1")}, times)...)).AsJob(), false)
 		defer func() { same(t, "keys left", n.countAll(), 0) }()
@@ -126,7 +122,6 @@ func TestDeletingALargeRangeAgainTakesNoMoreSteps(t *testing.T) {
 func TestDeletingALargeRangeAgainFindsWhatWasPutSince(t *testing.T) {
 	for _, asJob := range []bool{false, true} {
 		n := newNode(t)
-		n.upgrade()
 		n.putKeys(2000)
 		command := n.command(Server, txn(del("0", "\x00"), put("0 again", ""), del("0", "\x00")))
 		if asJob {
@@ -140,7 +135,6 @@ func TestDeletingALargeRangeAgainFindsWhatWasPutSince(t *testing.T) {
 
 func TestWeighingDeletionsOfDeadKeysIsBounded(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	n.putKeys(10000)
 	n.do(del("0", "1"))
 	view := n.Pin()

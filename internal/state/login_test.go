@@ -34,7 +34,7 @@ func (n *node) prove(claim, password string) string {
 // The password here matches no hash, so nothing but the token's proof can know it.
 func TestLiveTokenProvesThePasswordThatItWasIssuedFor(t *testing.T) {
 	const password = "known to the token alone"
-	n := withAlice(newUpgradedNode(t))
+	n := withAlice(newNode(t))
 	claim := n.forge("alice", forSession)
 	command, tokenAt := OpenSession(auth.ClockReading{}, claim, n.prove(claim, password), time.Hour)
 	token := tokenAt(n.applyCommand(command, true).Index)
@@ -56,7 +56,7 @@ func TestLiveTokenProvesThePasswordThatItWasIssuedFor(t *testing.T) {
 }
 
 func TestTokensAreHiddenFromTheThirdVersionOn(t *testing.T) {
-	n := withAlice(newNode(t))
+	n := withAlice(newNodeAt(t, compat.First))
 	n.check(n.applyCommand(RaiseVersion(compat.Second), true).Err)
 	n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 9})
 	alice := n.login("alice")
@@ -84,7 +84,7 @@ func TestTokensAreHiddenFromTheThirdVersionOn(t *testing.T) {
 
 // The first release keeps no record of its tokens, so nothing tells a true one from this.
 func TestBackupSignsNoTokenJustAfterAnUpgradeFromTheFirstRelease(t *testing.T) {
-	n := withAlice(newNode(t))
+	n := withAlice(newNodeAt(t, compat.First))
 	n.upgrade()
 	if n.send(auth.Present(n.forge("root", "1900000000"), ""), put("a", "")) == nil {
 		t.Error("a token that was signed with what the file holds wrote as root")

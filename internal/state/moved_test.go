@@ -9,7 +9,7 @@ import (
 )
 
 func TestAMoveIsKeptFromTheThirdVersionUntilTheMemberArrives(t *testing.T) {
-	s := statetest.New(t)
+	s := statetest.NewAt(t, compat.First)
 	change := func(kind state.MemberChangeKind, url string, moved, want int64) {
 		t.Helper()
 		given := state.Member{PeerURLs: []string{url}, Moved: moved}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/testing/protocmp"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -48,7 +49,14 @@ func crawlingSweep(s *backend.Sweep) (bool, error) {
 
 func newNode(t tester) *node { return newNodeSweeping(t, Sweep) }
 
+// newNodeAt is for a test of an older version's rules.
+func newNodeAt(t tester, version compat.Version) *node { return foundNode(t, version, Sweep) }
+
 func newNodeSweeping(t tester, sweep func(*backend.Sweep) (bool, error)) *node {
+	return foundNode(t, compat.Newest, sweep)
+}
+
+func foundNode(t tester, version compat.Version, sweep func(*backend.Sweep) (bool, error)) *node {
 	dir, err := os.MkdirTemp("", "state")
 	n := &node{t: t, dir: dir, sweep: sweep}
 	n.check(err)
@@ -56,6 +64,8 @@ func newNodeSweeping(t tester, sweep func(*backend.Sweep) (bool, error)) *node {
 	t.Cleanup(func() { n.check(errors.Join(n.Close(), os.RemoveAll(dir))) })
 	b := n.Begin()
 	n.check(Found(b, 7, []Member{{ID: 1, Name: "one", PeerURLs: []string{"http://one"}}}))
+	n.check(SetClusterVersion(b, version))
+	n.check(BeginRecords(b, 0))
 	b.Publish()
 	return n
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -54,7 +53,6 @@ func TestVoterThatReturnsLateEndsNoToken(t *testing.T) {
 // While a voter's own vote stands, it holds tokens back after each of its starts.
 func TestOrdinaryRestartsKeepNoLoneVoteStanding(t *testing.T) {
 	n := newOutageNode(t)
-	n.applyCommand(RaiseVersion(compat.Fourth), false)
 	n.returns(2, 0)
 	for now := time.Second; now < 2*auth.VoteWait; now += time.Second {
 		n.report(auth.ClockReading{Member: 3, Now: now, Wall: loginTime.Add(now), Restarted: true})

@@ -102,7 +102,7 @@ func TestQuotasRefuseExactlyWhatWouldOutgrowThem(t *testing.T) {
 	patterns := rapid.SampledFrom([]string{"a", "a/", "a/a", "a/*/", "a/b/", "*/", "*/b/", "*/*/", "*/*/a", "b/ab/"})
 	limits := func(most int64) *rapid.Generator[int64] { return rapid.Int64Range(quota.Unlimited, most) }
 	rapid.Check(t, func(t *rapid.T) {
-		kept, forgetful, trial, model := &keeper{node: newUpgradedNode(t)}, newUpgradedNode(t), newUpgradedNode(t), quotaModel{}
+		kept, forgetful, trial, model := &keeper{node: newNode(t)}, newNode(t), newNode(t), quotaModel{}
 		both := func(cmd Command) error {
 			a, b := kept.apply(cmd), forgetful.applyCommand(cmd, true)
 			same(t, "the refusal", fmt.Sprint(a.Err), fmt.Sprint(b.Err))
@@ -173,7 +173,7 @@ func TestQuotasRefuseExactlyWhatWouldOutgrowThem(t *testing.T) {
 }
 
 func TestListSkipsLongRunsAndMissesNoPrefix(t *testing.T) {
-	n := newUpgradedNode(t)
+	n := newNode(t)
 	sizes := []int{1, 255, 256, 257, 1000, 3}
 	for machine, size := range sizes {
 		for _, part := range []string{"a", "logs", "z"} {
@@ -194,7 +194,7 @@ func TestListSkipsLongRunsAndMissesNoPrefix(t *testing.T) {
 }
 
 func TestLeaseCapCountsEachUsersLiveLeases(t *testing.T) {
-	n := &keeper{node: newUpgradedNode(t)}
+	n := &keeper{node: newNode(t)}
 	n.addUser("alice")
 	n.addUser("bob")
 	n.enableAuth()
@@ -234,7 +234,7 @@ func TestLeaseCapCountsEachUsersLiveLeases(t *testing.T) {
 }
 
 func TestHoldDropsExpiriesAndOutdatedDecisions(t *testing.T) {
-	n := newUpgradedNode(t)
+	n := newNode(t)
 	apply := func(cmd Command) Hold {
 		n.check(n.applyCommand(cmd, false).Err)
 		return read(n, LeaseHold)

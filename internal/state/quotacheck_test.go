@@ -22,12 +22,11 @@ func TestAJobIsHeldToAQuotaAlikeWithItsProgressAndWithout(t *testing.T) {
 	request := nest(append(manyPuts(100), del("k000000", "k000020"), put("other", ""), nest(manyPuts(110)[100:])))
 	for _, version := range []compat.Version{compat.Fourth, compat.Fifth} {
 		for keys, want := range map[int64]codes.Code{89: codes.ResourceExhausted, 90: codes.OK} {
-			kept, forgetful := &keeper{node: newNode(t)}, newNode(t)
+			kept, forgetful := &keeper{node: newNodeAt(t, version)}, newNodeAt(t, version)
 			both := func(c Command) Result {
 				kept.apply(c)
 				return forgetful.applyCommand(c, true)
 			}
-			both(RaiseVersion(version))
 			both(setQuota("k", 1<<20, keys))
 			begun, within := both(kept.command(Server, request).AsJob()), 0
 			for read(forgetful, JobIn) != 0 {
@@ -47,7 +46,7 @@ func TestAJobIsHeldToAQuotaAlikeWithItsProgressAndWithout(t *testing.T) {
 // Promises: size-4.
 func TestNoStepRepeatsTheQuotaCheckOfThoseBefore(t *testing.T) {
 	const puts = 20_000
-	k := &keeper{node: newUpgradedNode(t)}
+	k := &keeper{node: newNode(t)}
 	k.apply(setQuota("k", 1<<30, puts))
 	k.apply(k.command(Server, nest(manyPuts(puts))).AsJob())
 	var before, after runtime.MemStats

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 )
@@ -12,7 +11,6 @@ import (
 // Accepted disks wait for every listed read replica, and would so wait for themselves.
 func TestReadReplicaIsNotListedWhileItIsAMember(t *testing.T) {
 	s := statetest.New(t)
-	s.Apply(state.RaiseVersion(compat.Fourth))
 	s.Apply(state.Enrol(state.ReadReplica{Name: "w1", URL: "http://w1:2380", Enrolled: time.Unix(1, 0)}))
 	for want, change := range []state.MemberChange{
 		{Kind: state.MemberAdd, Member: state.Member{ID: 2, Name: "w1", PeerURLs: []string{"http://w1:2380"}}},

@@ -20,7 +20,7 @@ func liveHeap() int64 {
 // heapPerToken returns what each new token leaves on the heap when 100 users share a role with 1,000 permissions.
 func heapPerToken(t testing.TB) int64 {
 	const users, permissions, tokens = 100, 1000, 2000
-	n := newUpgradedNode(t)
+	n := newNode(t)
 	n.enableAuth()
 	n.addUser("shared")
 	for i := range permissions {
@@ -54,7 +54,7 @@ func TestTokensShareTheirRolesPermissions(t *testing.T) {
 // A caller who does not come back must not keep the role as it was then.
 func TestCallersLeaveNoCopiesOfARoleThatKeepsChanging(t *testing.T) {
 	const callers, roleBytes = 200, 1 << 20
-	n := newUpgradedNode(t)
+	n := newNode(t)
 	n.enableAuth()
 	n.addUser("ann", readWrite("a", strings.Repeat("z", roleBytes)))
 	n.flush()
@@ -73,7 +73,7 @@ func TestCallersLeaveNoCopiesOfARoleThatKeepsChanging(t *testing.T) {
 
 // Each check follows an edit, and would find the last one's rights if they outlived it.
 func TestCachedRightsFollowEveryEdit(t *testing.T) {
-	n := newUpgradedNode(t)
+	n := newNode(t)
 	n.enableAuth()
 	n.addUser("other")
 	n.addUser("ann", readWrite("a", ""))

@@ -28,12 +28,6 @@ var (
 	encodeField = base64.RawURLEncoding.EncodeToString
 )
 
-func newUpgradedNode(t tester) *node {
-	n := newNode(t)
-	n.upgrade()
-	return n
-}
-
 func (n *node) upgrade() { n.check(n.applyCommand(RaiseVersion(compat.Newest), true).Err) }
 
 // refound makes the node's file the first state of another cluster, as a restore does.
@@ -94,7 +88,7 @@ func withAlice(n *node) *node {
 }
 
 func TestUseExtendsASessionButRevivesNone(t *testing.T) {
-	n := withAlice(newUpgradedNode(t))
+	n := withAlice(newNode(t))
 	busy, idle := n.login("alice").Token, n.login("alice").Token
 	n.report(auth.ClockReading{Now: 59 * time.Minute}, append(alterations(idle), busy)...)
 	n.expectToken(idle, nil)
@@ -111,7 +105,7 @@ func TestUseExtendsASessionButRevivesNone(t *testing.T) {
 }
 
 func TestLoginsAloneClearOldSessions(t *testing.T) {
-	n := withAlice(newUpgradedNode(t))
+	n := withAlice(newNode(t))
 	claim := n.forge("alice", forSession)
 	for i := range 1000 {
 		command, _ := OpenSession(auth.ClockReading{Now: time.Duration(i) * time.Second}, claim, "", 100*time.Second)
@@ -124,7 +118,7 @@ func TestLoginsAloneClearOldSessions(t *testing.T) {
 
 // Promises: access-8.
 func TestNoTokenCanBeMadeFromAFile(t *testing.T) {
-	n := withAlice(newUpgradedNode(t))
+	n := withAlice(newNode(t))
 	token := n.login("alice").Token
 	n.expectToken("Bearer "+token, nil)
 	fields := strings.SplitN(token, ".", 3)
@@ -149,7 +143,7 @@ func TestBareClaimsInTheLogRunOut(t *testing.T) {
 		"with a new secret":     func(n *node) { n.do(&pb.AuthDisableRequest{}, &pb.AuthEnableRequest{}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := withAlice(newNode(t))
+			n := withAlice(newNodeAt(t, compat.First))
 			logged := n.command(Credential{Token: n.forge("root", "1900000000")}, put("a", ""))
 			wantError(t, n.applyCommand(logged, true).Err, nil)
 			n.upgrade()
@@ -186,7 +180,7 @@ func TestOnlyAMajorityOfWallClocksCountsTimeSpentStopped(t *testing.T) {
 }
 
 func TestCertificateOfNoUserOpensNothing(t *testing.T) {
-	n := withAlice(newNode(t))
+	n := withAlice(newNodeAt(t, compat.First))
 	n.do(&pb.AuthUserDeleteRequest{Name: "alice"}, &pb.LeaseGrantRequest{ID: 1, TTL: 9})
 	deleted := Credential{CommonName: "alice"}
 	wantError(t, n.send(deleted, &pb.LeaseGrantRequest{ID: 2, TTL: 9}), nil) // as the first release applies it

@@ -13,8 +13,7 @@ import (
 // An entry in a log of the fourth release must apply as it did.
 func TestTransactionThatNamesNoKeyNeedsALoginFromVersion5(t *testing.T) {
 	for version, want := range map[compat.Version]error{compat.Fourth: nil, compat.Fifth: rpctypes.ErrGRPCUserEmpty} {
-		n := newNode(t)
-		n.applyCommand(RaiseVersion(version), false)
+		n := newNodeAt(t, version)
 		for _, user := range []string{"root", "app"} {
 			n.do(&pb.AuthUserAddRequest{Name: user, Options: &authpb.UserAddOptions{NoPassword: true}})
 		}

@@ -31,7 +31,6 @@ func (n *node) unchanged(key string, revision int64) (bool, error) {
 
 func TestUnchangedSinceSeesDeletions(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	seen := n.do(put("kept", ""), put("written", ""), put("deleted", ""), put("gone", ""), del("gone", "")).Revision
 	last := n.do(put("written", ""), del("deleted", ""), put("passing", ""), del("passing", "")).Revision
 	for key, want := range map[string]bool{
@@ -47,7 +46,6 @@ func TestUnchangedSinceSeesDeletions(t *testing.T) {
 
 func TestUnchangedSinceGivesOneAnswerBeforeAndAfterASweep(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	seen := n.do(put("kept", "")).Revision
 	floor := n.do(put("passing", ""), del("passing", ""), put("late", ""), del("late", "")).Revision
 	n.do(compact(floor))
@@ -71,7 +69,6 @@ func TestUnchangedSinceGivesOneAnswerBeforeAndAfterASweep(t *testing.T) {
 
 func TestUnchangedSinceKeepsItsMeaningInAJob(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	seen := n.do(put("other", "")).Revision
 	n.do(put("passing", ""), del("passing", ""))
 	all := txn(putIfUnchanged("a", seen), putIfUnchanged("passing", seen), putIfUnchanged("z", seen))
@@ -86,7 +83,6 @@ func TestUnchangedSinceKeepsItsMeaningInAJob(t *testing.T) {
 
 func TestAnOrdinaryTxnKeepsEtcdsMeaning(t *testing.T) {
 	n := newNode(t)
-	n.upgrade()
 	seen := n.do(put("k", "")).Revision
 	n.do(del("k", ""), putIfUnchanged("k", seen)) // to etcd, an unknown target is always equal
 	same(t, "keys", n.get(keys("k", "")).Count, 1)

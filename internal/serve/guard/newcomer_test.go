@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -18,7 +17,6 @@ import (
 
 func TestTheTryOfALoginThatTheFileLacksEndsWithItsCall(t *testing.T) {
 	s := statetest.New(t)
-	s.Apply(state.RaiseVersion(compat.Newest))
 	s.Do(&pb.AuthUserAddRequest{Name: "root", Password: "p"}, &pb.AuthUserGrantRoleRequest{User: "root", Role: "root"}, &pb.AuthEnableRequest{})
 	view := s.Pin()
 	defer view.Release()

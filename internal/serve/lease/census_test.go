@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -23,7 +22,6 @@ type fleet struct {
 
 func withFleet(t *testing.T, test func(*fleet)) {
 	withTimers(t, func(f *fixture) {
-		f.Apply(state.RaiseVersion(compat.Fourth))
 		for id := range int64(fleetSize) {
 			f.grant(id+1, int64(fleetTTL/time.Second))
 		}

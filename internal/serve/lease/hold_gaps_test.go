@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -22,7 +21,6 @@ func (f *fleet) restart() {
 func TestAHoldGoesOnAfterARestartIfMachinesThatWereNotDueStayAway(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		const away, ttl = fleetSize / 4, 4 * time.Minute
-		f.apply(state.RaiseVersion(compat.Fifth))
 		for id := int64(fleetSize + 1); id <= fleetSize+away; id++ {
 			f.grant(id, int64(ttl/time.Second))
 			f.apply(state.KeepAlives([]state.KeepAlive{{ID: id, Client: uint32(id)}}))

@@ -14,7 +14,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -136,7 +135,6 @@ func TestKeepAliveSparesALeaseAtEachStageOfItsEnd(t *testing.T) {
 	for _, stage := range []string{"before the stamp", "before the expiry"} {
 		withTimers(t, func(f *fixture) {
 			keepAlive := func() { f.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1}})) }
-			f.Apply(state.RaiseVersion(compat.Fourth))
 			renewed, hook := make(chan struct{}), &f.onStamp
 			if stage == "before the expiry" {
 				hook = &f.onExpire
@@ -159,7 +157,6 @@ func TestKeepAliveSparesALeaseAtEachStageOfItsEnd(t *testing.T) {
 
 func TestStampOfADeposedLeaderChangesNoLeasesTime(t *testing.T) {
 	withTimers(t, func(f *fixture) {
-		f.Apply(state.RaiseVersion(compat.Fourth))
 		f.grant(1, 10)
 		f.Apply(state.KeepAlives([]state.KeepAlive{{ID: 1}}))
 		time.Sleep(4 * time.Second)

@@ -36,7 +36,7 @@ type trio struct {
 func newTrio(t *testing.T, ttl time.Duration) *trio { return newTrioAt(t, ttl, compat.Newest) }
 
 func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
-	c := &trio{Store: statetest.New(t), t: t, ttl: ttl}
+	c := &trio{Store: statetest.NewAt(t, version), t: t, ttl: ttl}
 	var voters []state.Member
 	for id := range uint64(3) {
 		voters = append(voters, state.Member{ID: id + 1, PeerURLs: []string{fmt.Sprint("http://", id)}})

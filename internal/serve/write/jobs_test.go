@@ -1,7 +1,6 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -25,15 +23,11 @@ const jobTime = 20 * time.Second
 
 // A file takes a revocation's work to be its lease's ID.
 type file struct {
-	version compat.Version
-	full    atomic.Bool
-	rounds  atomic.Int64
+	full   atomic.Bool
+	rounds atomic.Int64
 }
 
-func (f *file) Version() compat.Version                { return cmp.Or(f.version, compat.Fourth) }
 func (*file) Weigh(command state.Command) (int, error) { return len(command), nil }
-func (*file) TooLong(state.Command) bool               { return false }
-func (*file) LastLong() time.Time                      { return time.Time{} }
 func (f *file) Fits(int64) bool                        { return !f.full.Load() }
 
 func (*file) Work(command state.Command) int64 {

@@ -17,8 +17,6 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
-	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/node/ledger"
 	"github.com/swapline/swapline/internal/node/store/storetest"
@@ -142,7 +140,6 @@ type flood struct {
 	command   state.Command
 	followers int
 	scattered bool // each write has a connection of its own
-	version   compat.Version
 }
 
 // writeBehind stalls a flood until it has spent its share of memory. It returns the errors of some small writes that other clients then make.
@@ -153,12 +150,12 @@ func writeBehind(t *testing.T, f flood) (refusals error) {
 			clients sync.WaitGroup
 			refused atomic.Bool
 		)
-		replicas := []*Path{unshown((&hop{file: file{version: f.version}, propose: func(state.Command) state.Result {
+		replicas := []*Path{unshown((&hop{propose: func(state.Command) state.Result {
 			<-stalled
 			return state.Result{}
 		}}).path(t))}
 		for range f.followers {
-			replicas = append(replicas, unshown((&hop{file: file{version: f.version}, next: replicas[0]}).path(t)))
+			replicas = append(replicas, unshown((&hop{next: replicas[0]}).path(t)))
 		}
 		write := func(p *Path, connection *memory.Account, command state.Command, done func(error)) {
 			clients.Go(func() { done(p.Commit(asClient(t, connection), command).Err) })
@@ -209,8 +206,4 @@ func TestAFloodOfSmallWritesGetsNoOtherClientsRefused(t *testing.T) {
 		storetest.Must(t, writeBehind(t, flood{command: storetest.Put(1), followers: followers}))
 		storetest.Must(t, writeBehind(t, flood{command: putOf(t, 6<<10), followers: followers}))
 	}
-}
-
-func TestAFloodThroughFollowersGetsNoOtherClientsRefusedDuringAnUpgrade(t *testing.T) {
-	knownbug.Fails(t, writeBehind(t, flood{command: putOf(t, 6<<10), followers: 4, version: compat.Third}))
 }

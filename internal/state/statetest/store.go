@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -27,8 +28,14 @@ type Store struct {
 	handover state.Handover
 }
 
-// New founds a store in a temporary directory, and closes it with the test.
+// New founds a store at the newest cluster version in a temporary directory, and closes it with the test.
 func New(t testing.TB) *Store {
+	t.Helper()
+	return NewAt(t, compat.Newest)
+}
+
+// NewAt is New for a test of an older version's rules.
+func NewAt(t testing.TB, version compat.Version) *Store {
 	t.Helper()
 	handle, err := backend.Open(backend.Options{
 		Dir: t.TempDir(), Quota: 1 << 30, Sweep: state.Sweep,
@@ -45,6 +52,12 @@ func New(t testing.TB) *Store {
 	})
 	batch := handle.Begin()
 	if err := state.Found(batch, 1, []state.Member{{ID: 1, Name: "only"}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := state.SetClusterVersion(batch, version); err != nil {
+		t.Fatal(err)
+	}
+	if err := state.BeginRecords(batch, 0); err != nil {
 		t.Fatal(err)
 	}
 	s := &Store{Handle: handle, t: t, index: batch.Mark().Index}
