@@ -207,6 +207,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.spendRevision(e.body)
 	case kindSkipRevisions:
 		err = u.skipRevisions(e.body)
+	case kindChoose:
+		err = u.recordChoice(e.body)
 	case kindNameStore:
 		err = u.nameStore(e.body)
 	case kindEnrol:

@@ -67,6 +67,7 @@ const (
 	kindSkipRevisions kind = 108
 
 	// Any higher kind needs cluster version 6.
+	kindChoose      kind = 110
 	kindExtendedTxn kind = 120 // kindManyOpsTxn, but it may use UnchangedSince
 )
 
@@ -138,6 +139,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
 	kindHoldLeases:     {},
 	kindSkipRevisions:  {},
+	kindChoose:         {},
 	kindWithdraw:       {},
 	kindExtendedTxn:    {}, // opened as kindTxn
 }

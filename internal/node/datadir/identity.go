@@ -63,6 +63,8 @@ type Identity struct {
 	Victor epoch.History `json:",omitzero"`
 	// Rivals are the peer URLs of the other side of a fork. A live disk has them until an operator has chosen between the two.
 	Rivals []string `json:",omitempty"`
+	// Marks are the open ones: see package fork.
+	Marks []Mark `json:",omitempty"`
 	// Loss is what a member knows of writes that its cluster has lost.
 	Loss Loss `json:",omitzero"`
 	// Received is set from a swap until an audit has confirmed the file.

@@ -123,7 +123,7 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.Applier = apply.New(s.Backend, s.versionRaised)
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, WholeFiles: o.WholeFiles, Logger: o.Logger, Metrics: o.Metrics})
-	s.forks.start(o.Metrics)
+	s.forks.start(id.Marks, o.Metrics)
 	s.trimmer = trimmer{Retention: o.Retention, leastHeld: leastHeld, lastCut: s.Applier.Applied()}
 	if o.ReadReplica && id.Member != 0 {
 		s.diskID, id.Member = id.Member, datadir.NewID() // copies of this disk may be running too

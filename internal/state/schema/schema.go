@@ -37,6 +37,7 @@ var (
 	EpochsKey         = []byte("epochs")   // present from the fourth version on
 	FormerKey         = []byte("former")   // likewise
 	DigestKey         = []byte("digest")   // likewise
+	ChoiceKey         = []byte("choice")   // present once an operator has chosen between histories
 	AlarmsKey         = []byte("alarms")
 	CompactedKey      = []byte("compacted") // present once there has been a compaction at revision 0
 	JobKey            = []byte("job")       // these three are present while there is a job
