@@ -14,6 +14,7 @@ func TestEveryServerBuilds(t *testing.T) {
 		"release 2":    SecondRelease,
 		"release 3":    ThirdRelease,
 		"release 4":    FourthRelease,
+		"release 5":    FifthRelease,
 	}
 	for name, build := range servers {
 		t.Run(name, func(t *testing.T) {
