@@ -15,7 +15,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Promises: move-1.
@@ -105,5 +104,49 @@ func TestAnEtcd35ThatWasFrozenAgainInVainIsNotConfirmed(t *testing.T) {
 }
 
 func TestAnEtcd35WhoseThawHasLeftItsLogIsNotConfirmed(t *testing.T) {
-	knownbug.Fails(t, confirmsThawedEtcd35(t, 3))
+	if err := confirmsThawedEtcd35(t, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+// Promises: move-1.
+func TestAFrozenEtcd35WithAPurgedLogIsConfirmedAfterAQuietRun(t *testing.T) {
+	options := cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--snapshot-count=10"}}
+	m := newMove(t, options)
+	n := m.etcd.Node(0)
+	logs := func() []string {
+		files, err := filepath.Glob(filepath.Join(n.DataDir, "member/wal/*.wal"))
+		m.check(err)
+		return files
+	}
+	old := m.client(m.etcd)
+	for len(logs()) == 1 {
+		m.ok(old.Delete(m.ctx, strings.Repeat("k", 1<<20)))
+	}
+	for range 30 { // after which a start needs only the last file
+		m.ok(old.Put(m.ctx, "k", ""))
+	}
+	freeze := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_CORRUPT}
+	m.ok(pb.NewMaintenanceClient(n.Conn()).Alarm(m.ctx, freeze))
+	saved := filepath.Join(t.TempDir(), "etcd.db")
+	m.check(n.SaveBackup(m.ctx, saved))
+	if !m.etcdIsFenced() { // which leaves a refused write in the log
+		t.Fatal("etcd is not frozen")
+	}
+	n.Kill()
+	m.check(os.Remove(logs()[0]))
+	confirm := func() ([]byte, error) {
+		arguments := []string{"snapshot", "status", saved, "--last-state-of=" + n.DataDir}
+		return exec.CommandContext(m.ctx, clustertest.Binary(t), arguments...).CombinedOutput()
+	}
+	if output, err := confirm(); err == nil || !strings.Contains(string(output), "with its clients kept away") {
+		t.Fatalf("%v: %s", err, output)
+	}
+
+	m.check(n.Start())
+	m.ok(old.Get(m.ctx, "k"))
+	m.check(n.Terminate(m.ctx))
+	if output, err := confirm(); err != nil {
+		t.Errorf("after the advised steps: %v: %s", err, output)
+	}
 }

@@ -26,23 +26,21 @@ type etcdLog struct {
 	alarmed bool
 	// thawed is set from any other change of alarms, which can end its effect in etcd 3.5, until one is raised where none stood.
 	thawed bool
-	// raisedBy has the IDs of those that may stand. Any in the file of an etcd 3.5 may be older than what is left of its log.
+	// raisedBy has the IDs of those that the log shows standing.
 	raisedBy map[uint64]bool
-	checksum uint32
+	// mayHideThaw is set for an etcd 3.5 whose log lacks its start. Its alarm then proves nothing.
+	mayHideThaw bool
+	checksum    uint32
 	// unwritten has the indexes past applied that may change keys, leases, users or roles.
 	unwritten []uint64
 }
 
 func (f etcdFile) log() (*etcdLog, error) {
 	l := &etcdLog{applied: f.number("meta", "consistent_index"), raisedBy: map[uint64]bool{}}
+	l.mayHideThaw = f.version() == "" // until its first entry is found
 	return l, each(f, "alarm", func(key []byte, alarm *pb.AlarmMember) error {
 		err := proto.Unmarshal(key, alarm)
-		if alarm.Alarm != pb.AlarmType_CORRUPT {
-			return err
-		}
-		if l.alarmed = true; f.version() == "" {
-			l.raisedBy[alarm.MemberID] = true
-		}
+		l.alarmed = l.alarmed || alarm.Alarm == pb.AlarmType_CORRUPT
 		return err
 	})
 }
@@ -130,7 +128,7 @@ func (l *etcdLog) noteEntry(e *raftpb.Entry) {
 	replaced, _ := slices.BinarySearch(l.unwritten, e.GetIndex()) // by a later leader
 	l.unwritten = l.unwritten[:replaced]
 	if e.GetIndex() == 1 {
-		clear(l.raisedBy)
+		l.mayHideThaw = false
 	}
 	var request pb.InternalRaftRequest
 	if e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.GetData(), &request) != nil { // or it is of etcd's v2 store
@@ -147,7 +145,8 @@ func (l *etcdLog) noteEntry(e *raftpb.Entry) {
 		l.thawed = true
 		delete(l.raisedBy, a.MemberID)
 	}
-	if frozen := l.alarmed && !l.thawed; e.GetIndex() > l.applied && (changesAccounts(&request) || !frozen && changesKeys(&request)) {
+	frozen := l.alarmed && !l.thawed && !l.mayHideThaw
+	if e.GetIndex() > l.applied && (changesAccounts(&request) || !frozen && changesKeys(&request)) {
 		l.unwritten = append(l.unwritten, e.GetIndex())
 	}
 }

@@ -87,6 +87,10 @@ func requireWritten(log *etcdLog, etcdDir string) error {
 		return fmt.Errorf("the log of the member in %s confirms nothing (%w): %s", etcdDir, err, remedy)
 	case err != nil:
 		return err
+	case len(log.unwritten) > 0 && log.mayHideThaw:
+		return fmt.Errorf("the member in %s stopped with writes that are only in its log (%d), and a freeze of etcd 3.5 "+
+			"does not prove that it refused them: start etcd again with its clients kept away, stop it with SIGTERM, "+
+			"and try again", etcdDir, len(log.unwritten))
 	case len(log.unwritten) > 0:
 		return fmt.Errorf("the member in %s stopped with writes that are only in its log (%d), and may have been acknowledged: %s", etcdDir, len(log.unwritten), remedy)
 	}
