@@ -32,8 +32,8 @@ var errContendBeforeCut = status.Error(codes.FailedPrecondition,
 	"swapline: Lock and Campaign are not served while etcd takes this store's writes: "+
 		"send them to etcd, or run `swapline migrate cut` first")
 
-// contend puts the caller's key, and returns once it is the oldest. It fails with lost or errDisplaced if the key goes meanwhile.
-// rewrite is the put, less its key, for a key that is there already.
+// contend puts the caller's key, and returns once it is the oldest. It fails with lost or errDisplaced if the key
+// goes meanwhile. rewrite is the put, less its key, for a key that is there already.
 func (s lockService) contend(
 	ctx context.Context, name []byte, rewrite *pb.PutRequest, lost error,
 ) (contender, *pb.ResponseHeader, error) {
@@ -166,7 +166,8 @@ func (s lockService) awaitDeletion(ctx context.Context, kv *mvccpb.KeyValue, rev
 		watched := &pb.WatchCreateRequest{Key: kv.Key, StartRevision: revision + 1}
 		err := s.follow(current, watched, func(event *mvccpb.Event) bool { return event.Type != mvccpb.Event_DELETE })
 		lags := current.Err() != nil && ctx.Err() == nil
-		if stop(); err == nil || !lags {
+		stop()
+		if err == nil || !lags {
 			return err
 		}
 		seen, err := patiently[*pb.RangeResponse](ctx, s.server, &pb.RangeRequest{Key: kv.Key, KeysOnly: true})
@@ -205,7 +206,8 @@ func untilLagPoll() time.Duration {
 func (s lockService) advance(ctx context.Context, c contender, stage state.CallStage) error {
 	for s.replica.Verdict().ForStream(health.Data) != health.Redirect {
 		err := s.replica.Writes().Commit(ctx, state.AdvanceCall(c.key.Key, c.id, stage)).Err
-		if err == nil || errors.Is(err, state.ErrWithdrawn) || errors.Is(err, rpctypes.ErrGRPCCorrupt) || !wait.Sleep(ctx, readyPoll) {
+		final := err == nil || errors.Is(err, state.ErrWithdrawn) || errors.Is(err, rpctypes.ErrGRPCCorrupt)
+		if final || !wait.Sleep(ctx, readyPoll) {
 			return err
 		}
 		s.credential(ctx) // waiting is a use of the token
