@@ -18,7 +18,6 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/migrate/etcd"
-	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/wait"
@@ -89,7 +88,7 @@ func (a *accountCopier) copyPasswords(ctx context.Context) error {
 		return nil
 	}
 	doubts := a.etcd.Doubts()
-	return a.withSnapshot(ctx, func(_, _ int64) {}, func(s backup.EtcdSnapshot) error { return a.storeAccountsOf(ctx, s, doubts) })
+	return a.withSnapshot(ctx, func(_, _ int64) {}, func(s snapshot) error { return a.storeAccountsOf(ctx, s, doubts) })
 }
 
 // inDoubt reports whether etcd may have been restored, and have come to the same stamp with other users or roles.
@@ -103,7 +102,7 @@ func (a *accountCopier) hasAccounts() bool {
 }
 
 // storeAccountsOf takes a snapshot that was asked for after so many doubts.
-func (a *accountCopier) storeAccountsOf(ctx context.Context, s backup.EtcdSnapshot, doubts int64) error {
+func (a *accountCopier) storeAccountsOf(ctx context.Context, s snapshot, doubts int64) error {
 	theirs, err := s.Accounts()
 	if err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
-	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -24,14 +23,14 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	if k.progress.sawRevision(revision); err != nil {
 		return err
 	}
-	doubts := k.etcd.Doubts()
+	doubts, running := k.etcd.Doubts(), k.etcd.Processes(ctx)
 	later, err := k.beginSpool(ctx, revision+1)
 	if err != nil {
 		return err
 	}
 	defer later.close()
 	var origin int64
-	err = k.withSnapshot(ctx, k.progress.fetched, func(s backup.EtcdSnapshot) error {
+	err = k.withSnapshot(ctx, k.progress.fetched, func(s snapshot) error {
 		origin = s.Origin()
 		if err := k.vetSnapshot(ctx, s); err != nil {
 			return err
@@ -52,14 +51,20 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 	if err := k.copyHistory(ctx, later.replay); err != nil {
 		return err
 	}
+	if k.Blank() && k.accounts.mayAuthenticate() { // no key has waited for its rights so far
+		if err := k.accounts.copyPermissions(ctx); err != nil {
+			return err
+		}
+	}
 	k.cleared.Store(doubts)
+	k.trust(running)
 	k.opts.Logger.Info("copied a snapshot of etcd, and following it", "revision", k.mark().Revision)
 	return k.update(ctx, func(r *state.Migration) error { r.Phase, r.Revision = state.Following, origin; return nil })
 }
 
 // copyCompacted copies what is left of the revisions up to the snapshot's floor, if the mirror lacks any.
 // They have gaps, in early etcd 3.5 even the last, so none shows until the mirror can be compacted there too.
-func (k *keyCopier) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) error {
+func (k *keyCopier) copyCompacted(ctx context.Context, s snapshot) error {
 	floor := s.Floor()
 	err := k.update(ctx, func(r *state.Migration) error {
 		if floor < r.Floor {
@@ -101,7 +106,7 @@ func (k *keyCopier) copyCompacted(ctx context.Context, s backup.EtcdSnapshot) er
 
 // deleteOutdated deletes, below the snapshot's floor, each key whose last put the snapshot no longer has.
 // If that key was deleted, the deletion is gone too. If it was put again, that is still to come.
-func (k *keyCopier) deleteOutdated(ctx context.Context, s backup.EtcdSnapshot) error {
+func (k *keyCopier) deleteOutdated(ctx context.Context, s snapshot) error {
 	view := k.pin()
 	next, _, nextErr := state.NextMirrored(view)
 	var deletions []state.Change

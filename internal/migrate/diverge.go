@@ -9,13 +9,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
-	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -70,31 +70,65 @@ func keyAt(ctx context.Context, view *backend.View, key []byte, revision int64) 
 }
 
 // vetSnapshot compares all that a snapshot has of the mirror's revisions. It can tell where etcd has compacted them too.
-func (m *mirror) vetSnapshot(ctx context.Context, s backup.EtcdSnapshot) error {
+func (m *mirror) vetSnapshot(ctx context.Context, s snapshot) error {
 	view := m.pin()
 	shown := view.Mark().Revision
 	err := requirePuts(ctx, view, s)
-	if err == nil && (s.Floor() <= shown || m.restoredSince(s, shown)) { // or a missing key may have been deleted since
-		err = state.EachMirrored(view, func(_ []byte, last state.Position) error {
-			if last.Revision <= shown && !s.HasPut(last) {
-				return otherRevision(last.Revision)
-			}
-			return ctx.Err()
-		})
+	switch {
+	case err != nil:
+	case s.Floor() <= shown || m.restoredSince(s, shown):
+		err = eachLostPut(ctx, view, s, func(_ []byte, revision int64) error { return otherRevision(revision) })
+	case s.mayBeRestored && !m.Blank(): // no client has seen a blank mirror, so that may follow any history
+		err = requireNoVanishedKey(ctx, view, s)
 	}
 	view.Release()
 	return m.noteDivergence(ctx, err)
 }
 
+// eachLostPut visits the mirror's keys whose last put a snapshot lacks.
+func eachLostPut(
+	ctx context.Context, view *backend.View, s snapshot, visit func(key []byte, revision int64) error,
+) error {
+	shown := view.Mark().Revision
+	return state.EachMirrored(view, func(key []byte, last state.Position) error {
+		if last.Revision <= shown && !s.HasPut(last) {
+			return visit(key, last.Revision)
+		}
+		return ctx.Err()
+	})
+}
+
+// requireNoVanishedKey fails if a snapshot has no trace of one of the mirror's keys. etcd may have deleted the key
+// and compacted the deletion, or a restore may have lost it. Nothing tells which, so the mirror does not guess.
+func requireNoVanishedKey(ctx context.Context, view *backend.View, s snapshot) error {
+	vanished := map[string]bool{}
+	err := eachLostPut(ctx, view, s, func(key []byte, _ int64) error {
+		vanished[string(key)] = true
+		return nil
+	})
+	if err != nil || len(vanished) == 0 {
+		return err
+	}
+	err = s.Changes(state.Position{Revision: view.Mark().Revision + 1}, math.MaxInt64, func(c state.Change) error {
+		delete(vanished, string(c.Key))
+		return ctx.Err()
+	})
+	if err != nil || len(vanished) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w, or may have: while the copy was away, it may have restarted, and %d keys went with no trace",
+		etcd.ErrGoneBack, len(vanished))
+}
+
 // restoredSince reports whether a snapshot bears the traces of a restore that the mirror has not followed.
-func (m *mirror) restoredSince(s backup.EtcdSnapshot, shown int64) bool {
+func (m *mirror) restoredSince(s snapshot, shown int64) bool {
 	const ahead = 1 // by which early etcd 3.5 can store its index before that entry's changes
 	origin := m.record.Load().Revision
 	return origin != 0 && s.Origin() > origin+ahead || s.BumpedPast(shown)
 }
 
 // requirePuts fails if a snapshot has a key, at the mirror's revision, that the mirror has otherwise or not at all.
-func requirePuts(ctx context.Context, view *backend.View, s backup.EtcdSnapshot) error {
+func requirePuts(ctx context.Context, view *backend.View, s snapshot) error {
 	shown, differing := view.Mark().Revision, map[string]int64{} // unless a later change mends that
 	err := s.Changes(state.Position{}, shown, func(c state.Change) error {
 		if delete(differing, string(c.Key)); c.Version == 0 {

@@ -66,13 +66,3 @@ func (cm *comparer) clearDoubts(ctx context.Context) (err error) {
 	}
 	return err
 }
-
-// tendTrust has a voter keep track of etcd's processes, so that an election in either cluster needs no comparison.
-func (m *mirror) tendTrust(ctx context.Context, confirm func(context.Context) error) {
-	for m.awaitRecord(ctx, func(r state.Migration) bool { return r.Phase == state.Following }) && ctx.Err() == nil {
-		asking, cancel := context.WithTimeout(ctx, lookLimit)
-		m.etcd.Trust(asking, confirm)
-		cancel()
-		wait.Sleep(ctx, trustPause)
-	}
-}

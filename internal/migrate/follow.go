@@ -81,6 +81,9 @@ func (k *keyCopier) store(ctx context.Context, changes []state.Change, whole int
 			return fmt.Errorf(tooLarge, "value", c.ModRevision, len(c.Value), maxValueBytes)
 		}
 	}
+	if err := k.awaitRights(ctx); err != nil {
+		return err
+	}
 	for {
 		next, err := k.next()
 		if err != nil {
@@ -98,6 +101,20 @@ func (k *keyCopier) store(ctx context.Context, changes []state.Change, whole int
 			return err
 		}
 	}
+}
+
+// awaitRights holds changes back until the mirror has the rights that etcd had when it made them. Or else a
+// permission that was revoked before a write would let its holder see that write.
+func (k *keyCopier) awaitRights(ctx context.Context) error {
+	for !k.Blank() {
+		waiting, cancel := context.WithTimeout(ctx, lookLimit)
+		err := k.accounts.awaitRights(waiting)
+		cancel()
+		if k.progress.note(ctx, copyingKeys, err) == nil || !wait.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+	return nil
 }
 
 // entries encodes the first of the changes, for a mirror that is at next.

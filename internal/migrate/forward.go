@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,8 @@ var (
 	ErrCopying = status.Error(codes.Unavailable, "swapline: this cluster is still copying from etcd")
 	// ErrDiverged refuses every client for good.
 	ErrDiverged = status.Error(codes.Unavailable,
-		"swapline: etcd has gone back to an earlier state, as after a restore, so this cluster follows it no more: move the clients to etcd, and begin again with empty replicas")
+		"swapline: etcd has gone back to an earlier state, as after a restore, or that cannot be ruled out. "+
+			"So this cluster follows it no more: move the clients to etcd, and begin again with empty replicas")
 	// etcd would drop the hash, and give the user an empty password.
 	errHash    = status.Error(codes.FailedPrecondition, "swapline: this cluster follows an etcd, which takes a password and not its hash")
 	errLockOut = status.Error(codes.FailedPrecondition, "swapline: this could lock the cluster out of the etcd that it follows: do it after the cut")
@@ -45,20 +47,28 @@ type proxy struct {
 	missed atomic.Int64
 }
 
-// Index returns one at which the mirror has every write that etcd acknowledged before the call.
+// Index returns one at which the mirror has every write, and every change of rights, that etcd acknowledged
+// before the call.
 func (p *proxy) Index(ctx context.Context) (uint64, error) {
 	switch p.record.Load().Phase {
 	case state.Migrated:
 		return p.mark().Index, nil
 	case state.Following, state.Cutting:
-		mark, err := p.awaitEtcd(ctx)
-		if err != nil {
+		if err := p.awaitKeysAndRights(ctx); err != nil {
 			return 0, unavailable(err)
 		}
-		return mark.Index, nil
+		return p.mark().Index, nil
 	default:
 		return 0, cmp.Or(p.refusal(), ErrCopying)
 	}
+}
+
+// awaitKeysAndRights asks etcd both questions at once, since a read has little time.
+func (p *proxy) awaitKeysAndRights(ctx context.Context) error {
+	var rights errgroup.Group
+	rights.Go(func() error { return p.accounts.awaitRights(ctx) })
+	_, err := p.awaitEtcd(ctx)
+	return cmp.Or(err, rights.Wait())
 }
 
 func unavailable(why error) error {
@@ -101,7 +111,7 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 		before := p.mark().Revision
 		reply, err := p.call(ctx, c, request)
 		switch {
-		case errors.Is(err, rpctypes.ErrGRPCNoSpace) && (!p.isFull(ctx) || p.mayHaveMade(ctx, request, before)):
+		case errors.Is(err, rpctypes.ErrGRPCNoSpace) && p.mayHaveMade(ctx, request, before):
 			return nil, route.ErrUnknown
 		case !errors.Is(err, rpctypes.ErrGRPCCorrupt):
 			return reply, outcome(err)
@@ -112,16 +122,6 @@ func (p *proxy) send(ctx context.Context, c state.Credential, request proto.Mess
 			return nil, err
 		}
 	}
-}
-
-// isFull reports whether etcd's lack of space is its own. The first alarm of a failed cut can arrive late, and gives the same error.
-func (p *proxy) isFull(ctx context.Context) bool {
-	cuts := p.record.Load().Cuts
-	if cuts == 0 {
-		return true
-	}
-	alarms, _ := p.etcd.Alarms(ctx)
-	return slices.ContainsFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_NOSPACE && !p.isFence(a, cuts) })
 }
 
 // mayHaveMade reports whether etcd may have carried out a request since a revision. It makes those that take it
@@ -135,12 +135,8 @@ func (p *proxy) mayHaveMade(ctx context.Context, request proto.Message, since in
 	return err != nil || revision != since
 }
 
-// call answers for the fence once a cut has begun, which can thus wait for the calls under way, and until all of the fence is lifted.
+// call answers for the fence once a cut has begun, and until the fence of a failed cut is lifted.
 func (p *proxy) call(ctx context.Context, c state.Credential, request proto.Message) (etcd.Reply, error) {
-	if !p.writing.TryAcquire(1) {
-		return nil, rpctypes.ErrGRPCCorrupt
-	}
-	defer p.writing.Release(1)
 	if r := p.record.Load(); r.Phase != state.Following || p.lifted.Load() < r.Cuts {
 		return nil, rpctypes.ErrGRPCCorrupt
 	}

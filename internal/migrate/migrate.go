@@ -1,12 +1,17 @@
-// Package migrate has a new cluster follow a running etcd, and then take over from it.
-// The leader does all the work, and is the only replica that calls etcd, unless it cannot. The other voters read its metrics.
+// Package migrate has a new cluster follow a running etcd, and then take over from it, while clients use either.
+// The cluster's copy of etcd is the mirror, and taking over is the cut. The leader does all the work, and is the only
+// replica that calls etcd, unless it cannot. The other voters read etcd's metrics.
 //
-// Invariants:
+// The rules, and what would break without each:
 //
-//  1. Until the log says [state.Migrated], only etcd takes writes. It says so only while etcd is fenced, and has no more than the mirror.
-//  2. A fence is lifted only once the log says that its cut has failed. Each cut has a fence of its own, so a late call harms no other.
-//  3. All progress is in the replicated state, so any leader can go on from it.
-//  4. No client is shown a revision before the mirror has it.
+//  1. Until the log says [state.Migrated], only etcd takes writes. The log says so only while etcd is fenced, and has
+//     no more than the mirror. Or the two stores would differ.
+//  2. A fence is lifted only once the log says that its cut has failed, and each cut has a fence of its own. Or a
+//     late call could let both stores take writes.
+//  3. All progress is in the replicated state. Or a new leader could not go on.
+//  4. No client is shown a revision before the mirror has it, and the rights that etcd had then. Or a read could
+//     miss an acknowledged write, or pass a revocation.
+//  5. If etcd may have lost what the mirror has, the migration ends. Or clients would see two histories as one.
 package migrate
 
 import (
@@ -17,7 +22,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/swapline/swapline/internal/cluster/members"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -66,7 +70,7 @@ type Migration struct {
 
 // New returns a Migration, which needs Observe before anything else.
 func New(opts Options, confirm func(context.Context) error) (_ *Migration, err error) {
-	m := &mirror{opts: opts, writing: semaphore.NewWeighted(allWrites), doubted: wait.NewSignal()}
+	m := &mirror{opts: opts, doubted: wait.NewSignal()}
 	m.progress.logger = opts.Logger
 	if m.etcd, err = etcd.Open(opts.Source, m.accept, m.vet); m.configured() {
 		m.declareMetrics()
@@ -92,6 +96,7 @@ func (m *Migration) Run(ctx context.Context) {
 	if m.opts.Voter && !m.configured() {
 		m.requireCut(ctx)
 	} else if m.opts.Voter {
+		m.recallTrust()
 		trusting.Go(func() { m.tendTrust(ctx, m.confirm) })
 	}
 	for m.configured() && m.Active() && !m.diverged() && ctx.Err() == nil {

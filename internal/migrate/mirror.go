@@ -6,14 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/node/backup"
@@ -31,18 +29,16 @@ type mirror struct {
 	progress progress
 	// recording is held while the record is read and changed, and shared by proposals that no change may overtake.
 	recording sync.RWMutex
-	// writing has one of allWrites taken for each request of a client that is at etcd.
-	writing *semaphore.Weighted
 	// lifted counts the cuts of whose fences this replica has seen that no part is left.
 	lifted atomic.Uint32
 	// cleared counts those of [etcd.Cluster.Doubts] that a comparison has followed, and doubted asks for one.
 	cleared atomic.Int64
 	doubted wait.Signal
+	// trusting is held while the trusted processes of etcd are changed and noted.
+	trusting sync.Mutex
 	// reached is set if etcd answered this replica's last probe.
 	reached atomic.Bool
 }
-
-const allWrites = math.MaxInt32
 
 // A record is the migration as this replica has applied it.
 type record struct {
@@ -222,17 +218,30 @@ func (m *mirror) scratchFile() (*os.File, error) {
 	return file, nil
 }
 
-func (m *mirror) withSnapshot(ctx context.Context, progress func(received, total int64), read func(backup.EtcdSnapshot) error) error {
+// A snapshot is one that etcd has just sent.
+type snapshot struct {
+	backup.EtcdSnapshot
+	// mayBeRestored is set unless its member is known to have run all along since it had the mirror's history.
+	mayBeRestored bool
+}
+
+func (m *mirror) withSnapshot(
+	ctx context.Context, progress func(received, total int64), read func(snapshot) error,
+) error {
 	file, err := m.scratchFile()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	buffer := bufio.NewWriterSize(file, entryBytes)
-	if err := cmp.Or(m.etcd.Snapshot(ctx, buffer, progress), buffer.Flush()); err != nil {
+	mayHaveRestarted, err := m.etcd.Snapshot(ctx, buffer, progress)
+	if err := cmp.Or(err, buffer.Flush()); err != nil {
 		return fmt.Errorf("fetch a snapshot: %w", err)
 	}
-	return backup.ReadEtcd(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), read)
+	inDoubt := m.cleared.Load() < m.etcd.Doubts() // or else no connection has broken since the last comparison
+	return backup.ReadEtcd(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), func(s backup.EtcdSnapshot) error {
+		return read(snapshot{s, inDoubt && mayHaveRestarted})
+	})
 }
 
 // recopy refuses clients' writes and linearizable reads until a new snapshot has been copied.

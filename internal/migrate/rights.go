@@ -1,7 +1,13 @@
 package migrate
 
-// etcd has no watch for its users and roles. So before the mirror passes a request on, it asks whether they have changed.
-// A read has too little time for commits of etcd's, so neither it nor the copy of keys that it waits for asks.
+// etcd has no watch for its users and roles, only a count of their changes: the stamp. So the leader asks for that,
+// and waits until the mirror has the rights of that stamp, at three points:
+//
+//   - before it passes a request on to etcd;
+//   - in each round of linearizable reads;
+//   - before it stores changes of keys, which covers watches and serializable reads.
+//
+// Only a snapshot says whose password has changed, so tokens of an old one last until that has come.
 
 import (
 	"context"

@@ -14,7 +14,7 @@ const (
 	quietTime = 2 * time.Second
 )
 
-// For doubt.go.
+// For doubt.go and trust.go.
 const (
 	// doubtPause lies between two looks at whether a comparison has ended, and trustPause between two at etcd's processes.
 	doubtPause = 10 * time.Millisecond

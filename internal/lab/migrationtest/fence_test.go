@@ -3,10 +3,10 @@
 package migrationtest
 
 import (
-	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestAnEtcd35WithRoomIsFencedByOneAlarm(t *testing.T) {
@@ -27,78 +26,100 @@ func TestAnEtcd35WithRoomIsFencedByOneAlarm(t *testing.T) {
 	}
 }
 
-// crashUnderHalfAFence has a cut from etcd 3.5 fail, and a put and a crash of etcd come between the clearings of its two alarms.
-// It returns an error if the put was acknowledged and lost.
-func crashUnderHalfAFence(t *testing.T, through func(*move) *cluster.Cluster) error {
-	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--backend-batch-interval=1h"}})
-	between := m.intercept(1) // which hides etcd's quota
+// requireNoCut has the check and the cut name what etcd lacks, and raise no alarm.
+func (m *move) requireNoCut(want string) {
+	m.t.Helper()
+	m.check(m.run(false, want, "check", "--ignore-clients"))
+	m.check(m.run(false, want, "cut", "--ignore-clients"))
+	raised, err := m.client(m.etcd).AlarmList(m.ctx)
+	m.check(err)
+	if len(raised.Alarms) > 0 {
+		m.t.Fatalf("etcd has the alarms %v", raised.Alarms)
+	}
+	m.requireEtcdGoesOn()
+}
+
+// Promises: move-1, move-3.
+func TestAnEtcd35IsNotFencedUntilItHasRoom(t *testing.T) {
+	quota := []string{"--quota-backend-bytes=1000000"}
+	flags := func(int) []string { return quota }
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, NodeFlags: flags})
+	m.ok(m.client(m.etcd).Put(m.ctx, "k/held", ""))
+	m.follow(1)
+	m.requireNoCut("under a quota of 1000000")
+
+	quota = nil
+	m.check(m.etcd.Node(0).Restart())
+	m.requireEtcdGoesOn()
+	m.cut("--ignore-clients")
+	old := m.client(m.etcd)
+	if _, err := old.Put(m.ctx, "large", strings.Repeat("x", 1_000_000)); !errors.Is(err, rpctypes.ErrCorrupt) {
+		t.Fatalf("a large put gave %v", err)
+	}
+	m.requireFenced(old, 1)
+}
+
+// Promises: move-3.
+func TestAnEtcd35WithNoMetricsIsNotFenced(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}})
+	m.intercept(1)
+	m.requireNoCut("quota cannot be read")
+}
+
+// Promises: move-3.
+func TestAnEtcd35WithAMemberThatWasNeverHeardIsNotFenced(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 3, Command: []string{"etcd-3.5"}})
+	absent := m.etcd.Node(2)
+	absent.Kill()
+	m.follow(1)
+	m.requireNoCut(fmt.Sprintf("member %q has not answered", absent.Name))
+}
+
+// Promises: move-3.
+func TestAnEtcd35WithAMemberThatTheSettingsLeaveOutIsNotFenced(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 2, Command: []string{"etcd-3.5"}})
+	m.follow(1, from(m.etcd.Node(0).ClientURL))
+	m.requireNoCut(fmt.Sprintf("member %q has not answered", m.etcd.Node(1).Name))
+}
+
+// A leader of release 5 may raise two alarms, and then give way to one of this build. etcd 3.5 takes puts once either
+// is cleared, and a member that restarts from there refuses them as it replays its log.
+//
+// Promises: move-2, move-3.
+func TestNoWriteIsPassedOnWhileHalfOfAFenceIsLeft(t *testing.T) {
+	m, between := newInterceptedMove(t, 1)
 	last, clears := between.hold(triesFence), isAlarm(pb.AlarmRequest_DEACTIVATE)
-	first, second := between.hold(clears), between.hold(clears)
-	var retries []*trap
+	first := between.hold(clears)
+	var later []*trap
 	for range 20 {
-		retries = append(retries, between.hold(clears))
+		later = append(later, between.hold(clears))
 	}
 	cut := m.startCut("3s")
 	m.await(last)
+	alarms := pb.NewMaintenanceClient(m.etcd.Node(0).Conn())
+	fence, err := alarms.Alarm(m.ctx, new(pb.AlarmRequest))
+	m.check(err)
+	m.ok(alarms.Alarm(m.ctx, &pb.AlarmRequest{
+		Action: pb.AlarmRequest_ACTIVATE, MemberID: fence.Alarms[0].MemberID, Alarm: pb.AlarmType_NOSPACE,
+	}))
 	m.await(first)
 	first.release()
-	<-first.ended
-	m.await(second)
-	brief, cancel := context.WithTimeout(m.ctx, 3*time.Second)
-	defer cancel()
-	_, failure := m.client(through(m)).Put(brief, "between", "")
-	if through(m) == m.ours { // with no deadline, the replica's own error comes
-		if _, err := pb.NewKVClient(m.ours.Node(0).Conn()).Put(m.ctx, &pb.PutRequest{Key: []byte("between")}); err == nil || errors.Is(err, rpctypes.ErrGRPCCorrupt) {
-			t.Errorf("a put that waited for the fence gave %v", err)
-		}
+	m.await(later[0])
+
+	sent := between.hold(isCall(pb.KV_Put_FullMethodName))
+	_, err = pb.NewKVClient(m.ours.Node(0).Conn()).Put(m.ctx, &pb.PutRequest{Key: []byte("between")})
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("a put that waited for the fence gave %v", err)
 	}
-	m.check(m.etcd.Node(0).Restart())
-	got, err := m.client(m.etcd).Get(m.ctx, "between")
-	if m.check(err); failure == nil && got.Count == 0 {
-		m.check(cut.Process.Kill())
-		_ = cut.Wait()
-		return errors.New("etcd has lost an acknowledged put")
+	select {
+	case <-sent.caught:
+		t.Error("a put was passed on")
+	default:
 	}
-	for _, held := range append(retries, second) {
+	for _, held := range append(later, sent) {
 		held.release()
 	}
 	m.requireFailure(cut, "the cut")
 	m.requireEtcdGoesOn()
-	return nil
-}
-
-// Promises: move-2.
-func TestNoWriteIsPassedOnWhileHalfOfAFenceIsLeft(t *testing.T) {
-	if err := crashUnderHalfAFence(t, func(m *move) *cluster.Cluster { return m.ours }); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestEtcd35KeepsItsOwnClientsPutUnderHalfAFence(t *testing.T) {
-	knownbug.Fails(t, crashUnderHalfAFence(t, func(m *move) *cluster.Cluster { return m.etcd }))
-}
-
-// Promises: move-2.
-func TestALateAlarmOfAFailedCutGivesNoErrorOfSpace(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--quota-backend-bytes=1000000"}})
-	between := m.intercept(1)
-	ours, raise := pb.NewKVClient(m.ours.Node(0).Conn()), between.hold(isAlarm(pb.AlarmRequest_ACTIVATE))
-	m.requireFailure(m.startCut("3s"), "etcd goes on as before")
-	m.await(raise)
-	var lifts []*trap
-	for range 20 {
-		lifts = append(lifts, between.hold(isAlarm(pb.AlarmRequest_DEACTIVATE)))
-	}
-	raise.release()
-	<-raise.ended
-	if _, err := ours.Put(m.ctx, &pb.PutRequest{Key: []byte("small")}); status.Code(err) != codes.Unavailable {
-		t.Errorf("a put under that alarm gave %v", err)
-	}
-	for _, held := range lifts {
-		held.release()
-	}
-	m.requireEtcdGoesOn()
-	if _, err := ours.Put(m.ctx, &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1_000_000)}); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
-		t.Errorf("a put over the quota gave %v", err)
-	}
+	m.cut("--ignore-clients") // which any alarm would stop
 }

@@ -9,10 +9,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -64,6 +66,42 @@ func TestARevokedLeaseIsNotRenewedThoughEtcdsLeaderIsSlowToApply(t *testing.T) {
 	lease, err = ours.Grant(m.ctx, 1000)
 	m.check(err)
 	m.ok(ours.Revoke(m.ctx, lease.ID))
+}
+
+// Promises: move-2.
+func TestALeaseThatIsRevokedOnEtcdIsNotRenewedThoughItsLeaderIsSlowToApply(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 3})
+	m.fill(m.client(m.etcd), "k/", 30_000, rand.Text)
+	leader, err := m.etcd.Leader(m.ctx)
+	m.check(err)
+	m.follow(1, from(leader.ClientURL))
+	ours := m.client(m.ours)
+	lease, err := ours.Grant(m.ctx, 1000)
+	m.check(err)
+	m.ok(ours.KeepAliveOnce(m.ctx, lease.ID))
+
+	atTheLeader := clustertest.Client(t, clientv3.Config{Endpoints: []string{leader.ClientURL}})
+	atAFollower := clustertest.Client(t, clientv3.Config{Endpoints: []string{m.etcd.Others(leader)[0].ClientURL}})
+	// Only the member that has a write's client carries out its reads.
+	scan := clientv3.OpGet("k/", clientv3.WithPrefix(), clientv3.WithMinModRev(1<<40))
+	var slow sync.WaitGroup
+	defer slow.Wait()
+	slow.Go(func() {
+		ops := append(slices.Repeat([]clientv3.Op{scan}, 60), clientv3.OpPut("slow", ""))
+		_, _ = atTheLeader.Txn(m.ctx).Then(ops...).Commit() // it may time out
+	})
+	<-atAFollower.Watch(m.ctx, "slow", clientv3.WithRev(1))
+	m.ok(atAFollower.Revoke(m.ctx, lease.ID))
+	m.soon(func(ctx context.Context) error {
+		renewed, err := ours.KeepAliveOnce(ctx, lease.ID)
+		if err == nil {
+			t.Fatalf("a revoked lease was renewed for %d s", renewed.TTL)
+		}
+		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			return nil
+		}
+		return err
+	})
 }
 
 // The replies are those that etcd gives when its leader has restarted, and answers before it has replayed its log.

@@ -7,36 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
-
-// Promises: move-1, move-3.
-func TestTheFenceOfEtcd35OutlastsItsSpaceAlarm(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, Flags: []string{"--quota-backend-bytes=1000000"}})
-	old := m.client(m.etcd)
-	m.ok(old.Put(m.ctx, "k/held", ""))
-	m.follow(1)
-	m.cut("--ignore-clients")
-	if _, err := old.Put(m.ctx, "large", strings.Repeat("x", 1_000_000)); !errors.Is(err, rpctypes.ErrNoSpace) {
-		t.Fatalf("a put over the quota gave %v", err)
-	}
-	m.requireFenced(old, 1)
-}
-
-// Promises: move-3.
-func TestAFailedCutLiftsBothAlarmsOfEtcd35(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}})
-	last := m.intercept(1).hold(triesFence)
-	cut := m.startCut("3s")
-	m.await(last)
-	m.ok(m.client(m.ours).Put(m.ctx, "waited", ""))
-	m.requireFailure(cut, "etcd goes on as before")
-	m.cut("--ignore-clients") // which any alarm would stop
-}
 
 // Promises: move-1.
 func TestADeletionAtTheCompactedRevisionOfAnEarlyEtcd35IsCopied(t *testing.T) {
@@ -75,33 +50,6 @@ func TestACutDoesNotTrustTheMetricsOfAnEarlyEtcd36(t *testing.T) {
 	m.follow(1)
 	m.check(m.run(false, "cannot tell whether etcd has other clients", "cut"))
 	m.cut("--ignore-clients")
-}
-
-// Promises: move-3.
-func TestAMemberOfEtcd35ThatWasNeverHeardCountsAsShortOfRoom(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 3, Command: []string{"etcd-3.5"}})
-	m.etcd.Node(2).Kill()
-	m.follow(1)
-	m.cut("--ignore-clients")
-	raised, err := m.client(m.etcd).AlarmList(m.ctx)
-	if m.check(err); len(raised.Alarms) != 2 {
-		t.Errorf("the fence is %v, which a space alarm of the absent member would lift", raised.Alarms)
-	}
-}
-
-// Promises: move-3.
-func TestAMemberOfEtcd35ThatTheSettingsLeaveOutCannotLiftTheFence(t *testing.T) {
-	quotas := []string{"--quota-backend-bytes=1000000000", "--quota-backend-bytes=1000000"}
-	m := newMove(t, cluster.Options{Size: 2, Command: []string{"etcd-3.5"}, NodeFlags: func(index int) []string { return []string{quotas[index]} }})
-	m.follow(1, from(m.etcd.Node(0).ClientURL))
-	m.cut("--ignore-clients")
-	full := pb.NewKVClient(m.etcd.Node(1).Conn())
-	if _, err := full.Put(m.ctx, &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1_000_000)}); !errors.Is(err, rpctypes.ErrGRPCNoSpace) {
-		t.Fatalf("a put over the quota gave %v", err)
-	}
-	if _, err := full.DeleteRange(m.ctx, &pb.DeleteRangeRequest{Key: []byte("k")}); !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
-		t.Errorf("a deletion past the fence gave %v", err)
-	}
 }
 
 // Promises: move-1.

@@ -14,7 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A quietRestore undoes only the creation of a key, and etcd is then compacted. So it looks like a deletion.
@@ -95,8 +94,11 @@ func TestAMirrorNoticesARestoreThatLooksLikeADeletion(t *testing.T) {
 	}
 }
 
+// Promises: move-2.
 func TestAMirrorNoticesARestoreThatHasLeftNoTrace(t *testing.T) {
-	knownbug.Fails(t, quietRestore{after: 3, idle: 200}.unnoticed(t))
+	if err := (quietRestore{after: 3, idle: 200}).unnoticed(t); err != nil {
+		t.Error(err)
+	}
 }
 
 // Promises: move-2.
@@ -109,6 +111,21 @@ func TestARestoreFromBeforeTheMigrationDoesNotEndIt(t *testing.T) {
 	m.ours.KillAll()
 	m.ok(m.client(m.etcd).Delete(m.ctx, "deleted"))
 	m.writeAndCompact("later", 3)
+	m.check(m.ours.StartAll())
+	m.requireWritesSoon()
+	m.cut("--ignore-clients")
+}
+
+// Promises: move-2.
+func TestARestartOfEtcdInAGapEndsNoMigrationIfNoKeyHasVanished(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	old := m.client(m.etcd)
+	m.ok(old.Put(m.ctx, "overwritten", ""))
+	m.ok(old.Put(m.ctx, "deleted", ""))
+	m.follow(1)
+	m.ours.KillAll()
+	m.writeAndCompact("overwritten", 3)
+	m.ok(old.Delete(m.ctx, "deleted")) // above the floor, where it leaves a trace
 	m.check(m.etcd.Node(0).Restart())
 	m.check(m.ours.StartAll())
 	m.requireWritesSoon()

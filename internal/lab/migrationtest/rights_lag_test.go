@@ -153,41 +153,63 @@ func TestAUserWhoKeepsChangingRolesOnEtcdIsNeverDenied(t *testing.T) {
 	}
 }
 
-// newMoveWithStaleRights follows an etcd whose next change of users or roles is not copied.
-func newMoveWithStaleRights(t *testing.T) (_ *move, root, app *clientv3.Client) {
+// newMoveWithStaleRights follows an etcd whose next change of users or roles waits for the listing's release.
+func newMoveWithStaleRights(t *testing.T) (_ *move, root, app *clientv3.Client, listing *trap) {
 	m := newMoveWithCheapHashes(t)
 	m.addUsers(m.client(m.etcd))
 	between := m.intercept(1, m.asRoot()...)
 	root, app = m.client(m.etcd, "root", "r"), m.client(m.ours, "app", "a")
 	m.ok(app.Put(m.ctx, "k", "old"))
 	between.afterSnapshot.Store(new(func() { <-m.ctx.Done() }))
-	between.hold(isCall(pb.Auth_UserList_FullMethodName))
-	return m, root, app
+	return m, root, app, between.hold(isCall(pb.Auth_UserList_FullMethodName))
 }
 
 // Promises: move-2.
-func TestReadsDoNotWaitForAListingOfEtcdsUsers(t *testing.T) {
-	m, root, app := newMoveWithStaleRights(t)
+func TestReadsAreRefusedOnlyUntilEtcdsUsersAreListed(t *testing.T) {
+	m, root, app, listing := newMoveWithStaleRights(t)
 	m.ok(root.RoleAdd(m.ctx, "other"))
 	m.ok(root.Put(m.ctx, "k", "new"))
-	m.soon(func(ctx context.Context) error {
-		read, err := app.Get(ctx, "k")
-		if err == nil && string(read.Kvs[0].Value) != "new" {
-			t.Fatalf("read %v", read.Kvs)
-		}
-		return err
-	})
+	kv, request := pb.NewKVClient(app.ActiveConnection()), &pb.RangeRequest{Key: []byte("k")}
+	if _, err := kv.Range(m.ctx, request); status.Code(err) != codes.Unavailable { // which clients retry
+		t.Errorf("during the listing, a read gave %v", err)
+	}
+	listing.release()
+	read, err := app.Get(m.ctx, "k")
+	m.check(err)
+	if string(read.Kvs[0].Value) != "new" {
+		t.Errorf("read %v", read.Kvs)
+	}
 }
 
+// Promises: move-2, read-4.
 func TestARightThatIsRevokedOnEtcdReadsNoLaterWriteMadeThere(t *testing.T) {
-	m, root, app := newMoveWithStaleRights(t)
+	m, root, app, listing := newMoveWithStaleRights(t)
+	events := app.Watch(m.ctx, "k", clientv3.WithCreatedNotify())
+	<-events
 	m.ok(root.RoleRevokePermission(m.ctx, "keys", "k", "l"))
 	m.ok(root.Put(m.ctx, "k", "secret"))
-	var fault error
-	if read, err := app.Get(m.ctx, "k"); err == nil {
-		fault = fmt.Errorf("the user read %v", read.Kvs)
+	m.await(listing)
+	kv := pb.NewKVClient(app.ActiveConnection())
+	for _, serializable := range []bool{false, true} { // the first gives the copy time
+		read, _ := kv.Range(m.ctx, &pb.RangeRequest{Key: []byte("k"), Serializable: serializable})
+		if len(read.GetKvs()) > 0 && string(read.Kvs[0].Value) == "secret" {
+			t.Errorf("with serializable=%v, the user read %v", serializable, read.Kvs)
+		}
 	}
-	knownbug.FailsAtTimes(t, fault)
+	listing.release()
+	if heard := <-events; len(heard.Events) > 0 {
+		t.Errorf("the user heard %v", heard.Events)
+	}
+}
+
+// Promises: move-2, read-4.
+func TestATokenEndsAtOnceWhenItsUserIsDeletedOnEtcd(t *testing.T) {
+	m, _ := newMoveWithoutSnapshots(t, 1)
+	app := m.client(m.ours, "app", "a")
+	m.ok(m.client(m.etcd, "root", "r").UserDelete(m.ctx, "app"))
+	if _, err := app.Get(m.ctx, "k"); err == nil {
+		t.Error("a token of the deleted user still works")
+	}
 }
 
 func TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd(t *testing.T) {
@@ -201,17 +223,16 @@ func TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd(t *testing.T) {
 	knownbug.Fails(t, fault)
 }
 
+// Promises: move-2, read-4.
 func TestARightThatIsRevokedOnEtcdReadsNoOldValueEither(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1})
 	m.addUsers(m.client(m.etcd))
 	m.followAsRoot()
 	app := m.client(m.ours, "app", "a")
 	m.ok(m.client(m.etcd, "root", "r").RoleRevokePermission(m.ctx, "keys", "k", "l"))
-	var fault error
-	if _, err := app.Get(m.ctx, "k"); err == nil {
-		fault = errors.New("the user could still read")
+	if _, err := app.Get(m.ctx, "k"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("the user's read gave %v", err)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
 
 // Go's client logs in again before it reopens its stream of keep-alives, and etcd goes on timing its leases.

@@ -231,8 +231,13 @@ func (c *Cluster) use(ctx context.Context, calls func(context.Context, *member) 
 	if err != nil {
 		return err
 	}
+	return c.useMember(ctx, m, calls)
+}
+
+// useMember is use for a member that has been approved.
+func (c *Cluster) useMember(ctx context.Context, m *member, calls func(context.Context, *member) error) error {
 	connection := m.connections.Load()
-	err = c.asRoot(needingLeader(ctx), m, calls)
+	err := c.asRoot(needingLeader(ctx), m, calls)
 	if err == nil && m.connections.Load() != connection {
 		err = status.Error(codes.Unavailable, "etcd answered on a new connection")
 	}

@@ -4,15 +4,13 @@ package etcd
 // Past it, etcd refuses writes of keys, compactions, grants and revocations, and so ends no lease.
 //
 // etcd 3.5 obeys only the kind of alarm that came last, and raises NOSPACE by itself, even for a put that the fence
-// refuses. A second alarm of a kind changes nothing. So if it may be near its quota, a NOSPACE alarm under the same ID goes first.
-// That pair is a last resort: between their clearings etcd 3.5 takes puts, which a member that restarts from there refuses as it replays them.
+// refuses. That would end the fence, so every member of such an etcd must show that it is far from its quota.
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,51 +19,68 @@ import (
 // ampleRoom under etcd's quota is more than any request can ask for.
 const ampleRoom = 64 << 20
 
-// Fence returns the alarms that fence this etcd, in the order in which to raise them.
-func (c *Cluster) Fence(ctx context.Context) []pb.AlarmType {
-	var early, short atomic.Bool
+// RequireRoom returns why a fence might not hold.
+func (c *Cluster) RequireRoom(ctx context.Context) error {
 	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
-		m := c.members[i]
-		if _ = c.greet(ctx, m); m.status.Load() != nil && m.before(stacksAlarms) { // one that is down counts as it last was
-			if early.Store(true); !c.hasAmpleRoom(ctx, m) {
-				short.Store(true)
-			}
-		}
+		_ = c.greet(ctx, c.members[i]) // one that is down counts as it last was
 		return nil
 	})
-	if early.Load() && (short.Load() || !c.hasHeardAll(ctx)) {
-		return []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT}
+	early := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool {
+		return m.status.Load() == nil || !m.before(stacksAlarms)
+	})
+	if len(early) == 0 {
+		return nil
 	}
-	return []pb.AlarmType{pb.AlarmType_CORRUPT}
+	err := c.requireAllHeard(ctx)
+	if err == nil {
+		err = askEach(ctx, len(early), func(ctx context.Context, i int) error { return c.requireRoomAt(ctx, early[i]) })
+	}
+	if err != nil {
+		return fmt.Errorf("etcd 3.5 would drop its fence on reaching its quota, and %w. Have every member up, "+
+			"in --migrate-from, serving /metrics there, and with a --quota-backend-bytes 64 MiB above its file's size", err)
+	}
+	return nil
 }
 
-// hasHeardAll is false if a member of etcd has never answered, or is missing from the settings.
-func (c *Cluster) hasHeardAll(ctx context.Context) bool {
+// requireAllHeard fails if a member of etcd has never answered, or is missing from the settings.
+func (c *Cluster) requireAllHeard(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	list, err := Call[*pb.MemberListResponse](ctx, c, &pb.MemberListRequest{Linearizable: true})
+	if err != nil {
+		return fmt.Errorf("its members cannot be listed (%w)", err)
+	}
 	heard := map[uint64]bool{}
 	for _, m := range c.members {
 		heard[m.status.Load().GetHeader().GetMemberId()] = true
 	}
-	return err == nil && !slices.ContainsFunc(list.Members, func(m *pb.Member) bool { return !heard[m.ID] })
-}
-
-func (c *Cluster) hasAmpleRoom(ctx context.Context, m *member) bool {
-	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
-	defer cancel()
-	its, err := c.metricsOf(ctx, m)
-	return err == nil && its.gauge("etcd_server_quota_backend_bytes") > float64(m.status.Load().DbSize+ampleRoom)
-}
-
-// RaiseFence raises the alarms of a [Cluster.Fence].
-func (c *Cluster) RaiseFence(ctx context.Context, id uint64, fence []pb.AlarmType) error {
-	for _, alarm := range fence {
-		if _, err := Call[Reply](ctx, c, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: id, Alarm: alarm}); err != nil {
-			return err
+	for _, listed := range list.Members {
+		if !heard[listed.ID] {
+			return fmt.Errorf("its member %q has not answered", listed.Name)
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) requireRoomAt(ctx context.Context, m *member) error {
+	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+	defer cancel()
+	its, err := c.metricsOf(ctx, m)
+	if err != nil {
+		return fmt.Errorf("a member's quota cannot be read (%w)", err)
+	}
+	size, quota := m.status.Load().DbSize, int64(its.gauge("etcd_server_quota_backend_bytes"))
+	if quota <= size+ampleRoom {
+		return fmt.Errorf("%s has a file of %d bytes under a quota of %d", m.url, size, quota)
+	}
+	return nil
+}
+
+// RaiseFence raises a fence under an ID.
+func (c *Cluster) RaiseFence(ctx context.Context, id uint64) error {
+	fence := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: id, Alarm: pb.AlarmType_CORRUPT}
+	_, err := Call[Reply](ctx, c, fence)
+	return err
 }
 
 // Disarm clears one alarm, and leaves any other.

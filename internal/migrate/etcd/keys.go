@@ -115,8 +115,11 @@ func (c *Cluster) FloorBetween(ctx context.Context, low, high int64) (_ int64, f
 }
 
 // Snapshot writes a snapshot that has all that etcd acknowledged before the call. It tells progress how many bytes have come, of how many.
-func (c *Cluster) Snapshot(ctx context.Context, to io.Writer, progress func(received, total int64)) error {
-	return c.use(ctx, func(ctx context.Context, m *member) error {
+// It reports whether the member that sent it may have restarted since it was last known to have the mirror's history.
+func (c *Cluster) Snapshot(
+	ctx context.Context, to io.Writer, progress func(received, total int64),
+) (mayHaveRestarted bool, _ error) {
+	err := c.use(ctx, func(ctx context.Context, m *member) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
 		silence := time.AfterFunc(snapshotSilence, func() { cancel(errStalled) })
@@ -128,6 +131,7 @@ func (c *Cluster) Snapshot(ctx context.Context, to io.Writer, progress func(rece
 		for received := int64(0); err == nil; silence.Reset(snapshotSilence) {
 			var piece *pb.SnapshotResponse
 			if piece, err = stream.Recv(); errors.Is(err, io.EOF) {
+				mayHaveRestarted = c.mayHaveRestarted(ctx, m)
 				return nil
 			} else if err == nil {
 				received += int64(len(piece.Blob))
@@ -137,4 +141,5 @@ func (c *Cluster) Snapshot(ctx context.Context, to io.Writer, progress func(rece
 		}
 		return cmp.Or(context.Cause(ctx), err)
 	})
+	return mayHaveRestarted, err
 }

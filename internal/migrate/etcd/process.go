@@ -22,21 +22,59 @@ func (c *Cluster) processOf(ctx context.Context, m *member) process {
 	return process{its.gauge("process_start_time_seconds"), m.metricsConnections.Load()}
 }
 
-// Trust notes the members' processes, if confirm then finds that etcd has the mirror's history.
-func (c *Cluster) Trust(ctx context.Context, confirm func(context.Context) error) {
+// Processes are those that the members were running at some moment.
+type Processes struct{ running []process }
+
+// Processes asks every member.
+func (c *Cluster) Processes(ctx context.Context) Processes {
 	running := make([]process, len(c.members))
-	err := askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
+	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
 		running[i] = c.processOf(ctx, c.members[i])
 		return nil
 	})
-	if err != nil || confirm(ctx) != nil {
-		return
-	}
+	return Processes{running}
+}
+
+// Trust takes processes that were seen before etcd was found to have the mirror's history.
+func (c *Cluster) Trust(seen Processes) {
 	for i, m := range c.members {
-		if running[i].started != 0 {
-			m.trusted.Store(&running[i])
+		if seen.running[i].started != 0 {
+			m.trusted.Store(&seen.running[i])
 		}
 	}
+}
+
+// StartTimes has the time at which each trusted process started, by its member's URL.
+type StartTimes map[string]float64
+
+// StartTimes returns what [Cluster.Recall] takes.
+func (c *Cluster) StartTimes() StartTimes {
+	times := StartTimes{}
+	for _, m := range c.members {
+		if trusted := m.trusted.Load(); trusted != nil {
+			times[m.url] = trusted.started
+		}
+	}
+	return times
+}
+
+// Recall takes what an earlier run of this replica knew. That says which members have not restarted. It spares no
+// comparison of keys, since the connections are gone.
+func (c *Cluster) Recall(times StartTimes) {
+	for _, m := range c.members {
+		if started := times[m.url]; started != 0 {
+			m.trusted.Store(&process{started: started, connection: lostConnection})
+		}
+	}
+}
+
+// lostConnection is the number of none.
+const lostConnection = -1
+
+// mayHaveRestarted is false if a member still runs its trusted process.
+func (c *Cluster) mayHaveRestarted(ctx context.Context, m *member) bool {
+	trusted := m.trusted.Load()
+	return trusted == nil || trusted.started != c.processOf(ctx, m).started
 }
 
 func (c *Cluster) trusts(ctx context.Context, m *member) bool {

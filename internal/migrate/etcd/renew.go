@@ -22,67 +22,124 @@ const (
 	aloneAtOnce = 128
 )
 
-var (
-	errOverdue = errors.New("etcd holds the keep-alive of an overdue lease until it has revoked the lease")
-	// errDark has the code on which [Cluster.use] leaves a member.
-	errDark = status.Error(codes.Unavailable, "a member of etcd has fallen silent")
-)
+var errOverdue = errors.New("etcd holds the keep-alive of an overdue lease until it has revoked the lease")
+
+// A renewal is one batch of keep-alives. It may be sent to several members, since a second renewal does no harm.
+type renewal struct {
+	*Cluster
+	ids []int64
+	// answers counts those of all members, to show whether the batch gets anywhere.
+	answers atomic.Int64
+	// settled takes the first whole result.
+	settled chan renewed
+}
+
+type renewed struct {
+	ttls []int64
+	err  error
+}
 
 // Renew sends keep-alives, and returns the TTL that answers each. An overdue lease gets 0, though it may yet live.
 func (c *Cluster) Renew(ctx context.Context, ids []int64) ([]int64, error) {
-	ttls, streams := make([]int64, len(ids)), min((len(ids)+keepAlivesOnStream-1)/keepAlivesOnStream, callsAtOnce)
-	return ttls, askEach(ctx, streams, func(ctx context.Context, i int) error {
-		from, to := i*len(ids)/streams, (i+1)*len(ids)/streams
-		renew := func(ctx context.Context, m *member) error {
-			return c.renewUnlessDark(ctx, m, ids[from:to], ttls[from:to])
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &renewal{Cluster: c, ids: ids, settled: make(chan renewed, 1)}
+	go func() {
+		ttls := make([]int64, len(ids))
+		err := c.use(ctx, func(ctx context.Context, m *member) error { return r.sendTo(ctx, m, ttls) })
+		// Another member may answer where this one has failed, or has lost its leader.
+		if status.Code(err) != codes.Unavailable || len(c.members) == 1 {
+			r.settle(renewed{ttls, err})
 		}
-		err := c.use(ctx, renew)
-		for errors.Is(err, errDark) {
-			clear(ttls[from:to])
-			err = c.use(ctx, renew)
+	}()
+	for _, m := range c.members {
+		go r.standBy(ctx, m)
+	}
+	select {
+	case result := <-r.settled:
+		return result.ttls, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (r *renewal) settle(result renewed) {
+	select {
+	case r.settled <- result:
+	default:
+	}
+}
+
+// standBy sends the batch to one member too, while it gets nowhere. The member in use may have gone dark, or the
+// leader to which all members pass keep-alives. So it sends again for each leader that this member comes to have.
+func (r *renewal) standBy(ctx context.Context, m *member) {
+	var triedLeader uint64
+	for pause := darkPause; ; {
+		before := r.answers.Load()
+		if !wait.Sleep(ctx, pause) {
+			return
 		}
+		if r.answers.Load() != before {
+			pause = darkPause
+			continue
+		}
+		pause = leaderPause
+		if r.greet(needingLeader(ctx), m) != nil {
+			continue
+		}
+		leader := m.status.Load().Leader
+		if leader != 0 && leader != triedLeader {
+			triedLeader = leader
+			go r.tryAt(ctx, m)
+		}
+	}
+}
+
+// tryAt sends later calls to its member too, if that succeeds.
+func (r *renewal) tryAt(ctx context.Context, m *member) {
+	ttls := make([]int64, len(r.ids))
+	send := func(ctx context.Context, m *member) error { return r.sendTo(ctx, m, ttls) }
+	for r.approve(ctx, m) != nil || r.useMember(ctx, m, send) != nil {
+		if !wait.Sleep(ctx, leaderPause) {
+			return
+		}
+	}
+	r.current.Store(m.place)
+	r.settle(renewed{ttls: ttls})
+}
+
+// sendTo begins with a linearizable read. Without it, a leader of etcd 3.7 renews a lease whose revocation it has
+// committed and not yet applied, and a deposed leader one that its successor has revoked.
+func (r *renewal) sendTo(ctx context.Context, m *member, ttls []int64) error {
+	if _, err := r.readAt(ctx, m); err != nil {
 		return err
+	}
+	streams := min((len(r.ids)+keepAlivesOnStream-1)/keepAlivesOnStream, callsAtOnce)
+	return askEach(ctx, streams, func(ctx context.Context, i int) error {
+		from, to := i*len(r.ids)/streams, (i+1)*len(r.ids)/streams
+		return r.renewPastOverdue(ctx, m, r.ids[from:to], ttls[from:to])
 	})
 }
 
-// renewUnlessDark gives up on a member that sends nothing, even to the question whether a lease is overdue, while another answers.
-func (c *Cluster) renewUnlessDark(ctx context.Context, m *member, ids, ttls []int64) error {
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	for _, other := range c.members {
-		if other == m {
-			continue
-		}
-		go func() {
-			for before := m.received.Load(); wait.Sleep(ctx, 3*overduePause); before = m.received.Load() {
-				if m.received.Load() == before && c.greet(needingLeader(ctx), other) == nil && m.received.Load() == before {
-					giveUp(errDark)
-				}
-			}
-		}()
-	}
-	err := c.renewPastOverdue(ctx, m, ids, ttls)
-	if err != nil && errors.Is(context.Cause(ctx), errDark) {
-		return errDark
-	}
-	return err
-}
-
 // renewPastOverdue gives each keep-alive that waits behind an overdue lease's a stream of its own.
-func (c *Cluster) renewPastOverdue(ctx context.Context, m *member, ids, ttls []int64) error {
+func (r *renewal) renewPastOverdue(ctx context.Context, m *member, ids, ttls []int64) error {
 	var answered atomic.Int64
-	if err := c.own.pass(ctx, func() error { return renewAt(ctx, m, ids, ttls, &answered) }); !errors.Is(err, errOverdue) {
+	err := r.own.pass(ctx, func() error { return r.renewAt(ctx, m, ids, ttls, &answered) })
+	if !errors.Is(err, errOverdue) {
 		return err
 	}
 	var rest errgroup.Group
 	rest.SetLimit(aloneAtOnce)
 	for i := int(answered.Load()) + 1; i < len(ids); i++ {
-		rest.Go(func() error { return c.renewPastOverdue(ctx, m, ids[i:i+1], ttls[i:i+1]) })
+		rest.Go(func() error { return r.renewPastOverdue(ctx, m, ids[i:i+1], ttls[i:i+1]) })
 	}
 	return rest.Wait()
 }
 
-func renewAt(ctx context.Context, m *member, ids, ttls []int64, answered *atomic.Int64) error {
+func (r *renewal) renewAt(ctx context.Context, m *member, ids, ttls []int64, answered *atomic.Int64) error {
 	streaming, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stream, err := pb.NewLeaseClient(m).LeaseKeepAlive(streaming)
@@ -116,6 +173,7 @@ func renewAt(ctx context.Context, m *member, ids, ttls []int64, answered *atomic
 		}
 		ttls[i] = max(reply.TTL, 0)
 		answered.Add(1)
+		r.answers.Add(1)
 	}
 }
 

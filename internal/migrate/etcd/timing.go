@@ -45,4 +45,8 @@ const (
 const (
 	// overduePause is how long a keep-alive goes unanswered before etcd is asked whether its lease is overdue.
 	overduePause = 100 * time.Millisecond
+	// darkPause is how long a batch goes unanswered before it is sent to every member. From then on, each member is
+	// asked for its leader after every leaderPause.
+	darkPause   = 300 * time.Millisecond
+	leaderPause = 50 * time.Millisecond
 )
