@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/node/store/storetest"
+	"github.com/swapline/swapline/internal/serve/lease"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -56,8 +57,7 @@ func TestNoLeaseExpiresWhileHoldersQueueAtAReadReplica(t *testing.T) {
 	_, err := voter.Requests().Commit(t.Context(), state.Server, &pb.LeaseGrantRequest{ID: 1, TTL: 2})
 	storetest.Must(t, err)
 	gone := func() bool {
-		_, timed := voter.Leases().Expiry.Timers.Remaining(1)
-		return !timed
+		return voter.Leases().Expiry.Timers.TimeLeft([]int64{1})[0] == lease.Ended
 	}
 	if time.Sleep(5 * time.Second); gone() {
 		t.Error("the lease expired while its holder was queueing")

@@ -65,6 +65,7 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 	start(r.monitor.Run)
 	start(r.leases.Renewals.Renewer.Run)
 	start(r.leases.Holders.Run)
+	start(r.leases.TTLs.Run)
 	start(r.watches.Run)
 	start(func(ctx context.Context) { r.watches.Tend(ctx, r.borrower, r.config.ElectionTimeout) })
 	start(r.audit.Run)

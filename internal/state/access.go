@@ -32,7 +32,8 @@ func ExtendSessions(now auth.ClockReading, tokens []string) Command {
 
 // Renews reports whether the command renews leases, or opens or extends sessions.
 func (c Command) Renews() bool {
-	return len(c) >= commandPrefix && slices.Contains([]kind{kindKeepAlives, kindRenew, kindOpenSession, kindExtendSessions}, kind(c[1]))
+	renewing := []kind{kindKeepAlives, kindRenew, kindPromiseLeases, kindOpenSession, kindExtendSessions}
+	return slices.Contains(renewing, c.kind())
 }
 
 // VoteLead returns, from the result of [ExtendSessions], how far its member's vote is ahead of the token clock.

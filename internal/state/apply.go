@@ -26,6 +26,7 @@ type Effects struct {
 	// Common is what the applier has found with [CommonChanges].
 	Common         []CommonEntry
 	Leases         []LeaseChange
+	Promises       []LeasePromise
 	MembersChanged bool
 	AuthChanged    bool
 	// Recheck names the users who have changed, and the roles that may let their holders read less.
@@ -187,6 +188,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		result.TTLs, err = u.renew(e.body)
 	case kindKeepAlives:
 		result.TTLs, err = u.keepAlive(e.body)
+	case kindPromiseLeases:
+		err = u.promiseLeases(e.body)
 	case kindStampLeases:
 		err = u.stampLeases(e.body)
 	case kindExpire:

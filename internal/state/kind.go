@@ -69,6 +69,8 @@ const (
 	// Any higher kind needs cluster version 6.
 	kindChoose      kind = 110
 	kindExtendedTxn kind = 120 // kindManyOpsTxn, but it may use UnchangedSince
+
+	kindPromiseLeases kind = 130
 )
 
 // since returns the cluster version that brought the kind.
@@ -138,6 +140,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindManyOpsTxn:     {},
 	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
 	kindHoldLeases:     {},
+	kindPromiseLeases:  {},
 	kindSkipRevisions:  {},
 	kindChoose:         {},
 	kindWithdraw:       {},

@@ -44,9 +44,9 @@ type Options struct {
 type Caller struct {
 	// Forwarder runs a request here if this replica leads, and otherwise at the next hop.
 	Forwarder route.Forwarder
-	// Reads and Renewals are the kinds of query that may go through a relay. Reads is nil on
-	// a read replica, which takes an index only from a replica that has compared their histories.
-	Reads, Renewals *route.Lane
+	// These are the kinds of query that may go through a relay. Reads and TimesToLive are nil on
+	// a read replica, which takes an answer only from a replica that has compared their histories.
+	Reads, TimesToLive, Renewals *route.Lane
 
 	opts    Options
 	spare   *spareVoter // nil on a member
@@ -64,6 +64,7 @@ func NewCaller(life context.Context, o Options) *Caller {
 		c.spare = &spareVoter{store: o.Store, routes: o.Routes, network: o.Network}
 	} else {
 		c.Reads = route.NewLane(c.readRelayDelay)
+		c.TimesToLive = route.NewLane(c.readRelayDelay)
 	}
 	o.Routes.Relays = c.relays
 	return c

@@ -84,7 +84,7 @@ func (l *lender) lend(f *fixture) func(context.Context, []byte) ([]byte, error) 
 func (f *fixture) expectLeft(id int64, want time.Duration) {
 	f.t.Helper()
 	synctest.Wait()
-	if left, _ := f.timers.Remaining(id); left != want {
+	if left, _ := f.remaining(id); left != want {
 		f.t.Fatalf("lease %d has %v left, want %v", id, left, want)
 	}
 }

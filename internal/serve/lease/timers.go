@@ -125,6 +125,15 @@ func (t *Timers) slowdown() int {
 	return t.opts.Slowdown()
 }
 
+// Applied takes what a batch that the applier has just published means for leases.
+func (t *Timers) Applied(effects *state.Effects) {
+	t.observePromises(effects.Promises) // first, so that a later grant of the same ID wins
+	t.Observe(effects.Leases)
+	if effects.Hold != nil {
+		t.ObserveHold(*effects.Hold)
+	}
+}
+
 // Observe takes the grants, renewals and ends that the applier has just published.
 func (t *Timers) Observe(changes []state.LeaseChange) {
 	if len(changes) == 0 {
@@ -157,15 +166,6 @@ func (t *Timers) beginRebuild() {
 	t.running, t.former = table{}, formerConnections{}
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
 	t.wake.Raise()
-}
-
-// Remaining returns what is left of a lease's TTL. It reports false if the lease
-// has no timer: it has ended, or will shortly get one at its full TTL.
-func (t *Timers) Remaining(id int64) (time.Duration, bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	running, ok := t.running.get(id)
-	return max(running.deadline-slack-t.clock.now(), 0), ok
 }
 
 // Run rebuilds timers and expires leases until ctx ends.

@@ -71,11 +71,7 @@ func withTimers(t *testing.T, test func(*fixture)) {
 			AutoHold: autoHold,
 			Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		})
-		f.Published = func(_ *backend.View, fx state.Effects) {
-			if f.timers.Observe(fx.Leases); fx.Hold != nil {
-				f.timers.ObserveHold(*fx.Hold)
-			}
-		}
+		f.Published = func(_ *backend.View, fx state.Effects) { f.timers.Applied(&fx) }
 		var running sync.WaitGroup
 		running.Go(func() { f.timers.Run(t.Context()) })
 		t.Cleanup(running.Wait)
@@ -96,6 +92,11 @@ func (f *fixture) grant(id, ttl int64) { f.Do(&pb.LeaseGrantRequest{ID: id, TTL:
 
 func (f *fixture) renew(id int64) {
 	f.Apply(state.KeepAlives([]state.KeepAlive{{ID: id, Credential: state.Server}}))
+}
+
+func (f *fixture) remaining(id int64) (left time.Duration, timed bool) {
+	left = f.timers.TimeLeft([]int64{id})[0]
+	return left, left != Ended && left != Untimed
 }
 
 func (f *fixture) leases() (count int) {
@@ -123,7 +124,7 @@ func TestLeaseEndsItsTTLAfterTheLastRenewal(t *testing.T) {
 		time.Sleep(time.Hour)
 		f.grant(1, 10)
 		time.Sleep(9 * time.Second)
-		if left, ok := f.timers.Remaining(1); !ok || left != time.Second {
+		if left, ok := f.remaining(1); !ok || left != time.Second {
 			f.t.Errorf("Remaining = %v, %t, want 1s", left, ok)
 		}
 		f.renew(1)
@@ -278,7 +279,7 @@ func TestStuckApplierEndsNoLease(t *testing.T) {
 		f.grant(1, 10)
 		f.unapplied.Store(1)
 		time.Sleep(20 * time.Second)
-		if left, _ := f.timers.Remaining(1); left < 7*time.Second || left > 8*time.Second {
+		if left, _ := f.remaining(1); left < 7*time.Second || left > 8*time.Second {
 			f.t.Errorf("the lease has %v left, want it to age at a tenth", left)
 		}
 		if time.Sleep(time.Hour); f.leases() != 1 {
@@ -362,7 +363,7 @@ func TestHugeExpiryAgesOtherLeasesAsAnyLongWrite(t *testing.T) {
 			defer f.unapplied.Store(0)
 			for range 100 {
 				time.Sleep(100 * time.Millisecond)
-				f.timers.Remaining(2) // the clock moves only if it is read, as by each keep-alive
+				f.remaining(2) // the clock moves only if it is read, as by each keep-alive
 			}
 			f.applied.Add(1)
 		}
@@ -418,10 +419,10 @@ func TestRebuildYieldsToWhatTheApplierReportsMeanwhile(t *testing.T) {
 		}
 		f.timers.Rebuild()
 		synctest.Wait()
-		if left, _ := f.timers.Remaining(3); left != 5*time.Second {
+		if left, _ := f.remaining(3); left != 5*time.Second {
 			f.t.Errorf("a rebuilt timer has %v left, want its full TTL", left)
 		}
-		if _, ok := f.timers.Remaining(2); ok {
+		if _, ok := f.remaining(2); ok {
 			f.t.Error("the rebuild revived a revoked lease's timer")
 		}
 		time.Sleep(6 * time.Second)

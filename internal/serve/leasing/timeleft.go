@@ -1,82 +1,163 @@
 package leasing
 
+// Each member has its own timers, and those of one that was behind or away run late. So a lease could
+// end sooner under the next leader than this one thinks. The leader therefore answers with the least that any member
+// has left. If a member gives no timers, the leader commits its answer, and that member applies it before it can lead.
+
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/members"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/serve/lease"
+	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-var errNoTimer = errors.New("this replica does not time that lease")
+var (
+	errNoTimers = errors.New("this replica does not time leases")
+	errBehind   = errors.New("the member is behind")
+)
 
-// TimeLeft compares the voters' timers. Those of one that was behind or away run late, so a
-// lease can end sooner under the next leader than this one thinks.
+// A question asks how long some leases have left. It names at least one.
+type question struct {
+	ids []int64
+	// index covers every renewal that the answer must allow for.
+	index uint64
+}
+
+// encode puts the index after the first ID. Release 5 reads no further, and answers for that lease alone.
+func (q question) encode() []byte {
+	b := schema.AppendInt(nil, q.ids[0])
+	b = schema.AppendInt(b, int64(q.index))
+	for _, id := range q.ids[1:] {
+		b = schema.AppendInt(b, id)
+	}
+	return b
+}
+
+func decodeQuestion(b []byte) (question, error) {
+	d := schema.Decoder{Rest: b}
+	q := question{ids: []int64{d.Int()}}
+	q.index = d.Uint()
+	for len(d.Rest) > 0 && !d.Bad {
+		q.ids = append(q.ids, d.Int())
+	}
+	if d.Bad {
+		return question{}, schema.ErrMalformed
+	}
+	return q, nil
+}
+
+func encodeTimes(times []time.Duration) (b []byte) {
+	for _, left := range times {
+		b = schema.AppendInt(b, int64(left))
+	}
+	return b
+}
+
+func decodeTimes(b []byte, count int) ([]time.Duration, error) {
+	d := schema.Decoder{Rest: b}
+	times := make([]time.Duration, count)
+	for i := range times {
+		times[i] = time.Duration(d.Int())
+	}
+	if d.Bad {
+		return nil, schema.ErrMalformed
+	}
+	return times, nil
+}
+
+// TimeLeft compares the members' timers.
 type TimeLeft struct {
 	store  *store.Store
 	peers  members.Peers
 	health *health.Judge
+	writes *write.Path
 	timers *lease.Timers // nil on a read replica
 }
 
-// least returns the least that this voter, or any that keeps up with it, has left of a lease's TTL.
-func (t *TimeLeft) least(ctx context.Context, id int64, ttl time.Duration) time.Duration {
-	request := schema.AppendInt(schema.AppendInt(nil, id), int64(t.store.Applier.Applied()))
-	if own, timed := t.timers.Remaining(id); timed {
-		ttl = min(ttl, own)
+// settle is for the leader. It returns a time for each lease that holds whichever member leads next.
+func (t *TimeLeft) settle(ctx context.Context, q question) ([]time.Duration, error) {
+	least, err := t.own(ctx, q)
+	if err != nil {
+		return nil, err
 	}
 	others := t.peers.Others()
-	all := slices.Repeat([]time.Duration{ttl}, len(others)+1)
-	var calls sync.WaitGroup
-	for i, m := range others {
-		if m.Learner || !t.health.KeepsUp(m.ID) {
-			continue
-		}
-		calls.Go(func() {
-			if left, ok := t.ask(ctx, m, request); ok {
-				all[i] = left
-			}
+	answers := make([][]time.Duration, len(others))
+	var calls errgroup.Group
+	for i, member := range others {
+		calls.Go(func() (err error) {
+			answers[i], err = t.ask(ctx, member, q)
+			return err
 		})
 	}
-	calls.Wait()
-	return slices.Min(all)
+	allAnswered := calls.Wait() == nil
+	for _, answer := range answers {
+		for i, left := range answer {
+			least[i] = min(least[i], left)
+		}
+	}
+	if allAnswered || t.store.Version() < state.PromisesSince {
+		return least, nil
+	}
+	return least, t.promise(ctx, q.ids, least)
 }
 
-func (t *TimeLeft) ask(ctx context.Context, m state.Member, request []byte) (left time.Duration, ok bool) {
-	to := peer.Address{URL: m.PeerURLs[0], Member: m.ID}
+// promise commits the whole seconds that clients will be told.
+func (t *TimeLeft) promise(ctx context.Context, ids []int64, times []time.Duration) error {
+	var promises []state.LeasePromise
+	for i, left := range times {
+		if left >= time.Second {
+			promises = append(promises, state.LeasePromise{ID: ids[i], Seconds: int64(left / time.Second)})
+		}
+	}
+	if len(promises) == 0 {
+		return nil
+	}
+	return t.writes.Propose(ctx, state.PromiseLeases(promises))
+}
+
+func (t *TimeLeft) ask(ctx context.Context, member state.Member, q question) ([]time.Duration, error) {
+	if !t.health.KeepsUp(member.ID) {
+		return nil, errBehind
+	}
+	to := peer.Address{URL: member.PeerURLs[0], Member: member.ID}
 	ctx, cancel := context.WithTimeout(ctx, timeLeftTimeout+t.peers.Network.RoundTrip(to))
 	defer cancel()
-	reply, err := t.peers.Network.Call(ctx, to, peer.CallTimeLeft, request)
-	d := schema.Decoder{Rest: reply}
-	left = time.Duration(d.Int())
-	return left, err == nil && !d.Bad
+	reply, err := t.peers.Network.Call(ctx, to, peer.CallTimeLeft, q.encode())
+	if err != nil {
+		return nil, err
+	}
+	return decodeTimes(reply, len(q.ids))
 }
 
-// Serve answers [peer.CallTimeLeft], once this replica has applied every renewal that the caller had.
+// own answers by this replica's timers.
+func (t *TimeLeft) own(ctx context.Context, q question) ([]time.Duration, error) {
+	if t.timers == nil {
+		return nil, errNoTimers
+	}
+	if err := t.store.Applier.Await(ctx, q.index); err != nil {
+		return nil, err
+	}
+	return t.timers.TimeLeft(q.ids), nil
+}
+
+// Serve answers [peer.CallTimeLeft].
 func (t *TimeLeft) Serve(ctx context.Context, request []byte) ([]byte, error) {
-	d := schema.Decoder{Rest: request}
-	id, applied := d.Int(), uint64(d.Int())
-	if d.Bad {
-		return nil, schema.ErrMalformed
-	} else if t.timers == nil {
-		return nil, errNoTimer
+	q, err := decodeQuestion(request)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeLeftTimeout)
 	defer cancel()
-	if err := t.store.Applier.Await(ctx, applied); err != nil {
-		return nil, err
-	}
-	left, timed := t.timers.Remaining(id)
-	if !timed {
-		return nil, errNoTimer
-	}
-	return schema.AppendInt(nil, int64(left)), nil
+	times, err := t.own(ctx, q)
+	return encodeTimes(times), err
 }

@@ -179,6 +179,8 @@ func IsOneKey(req proto.Message) bool {
 		wide := func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil || !IsOneKey(op.GetRequestRange()) }
 		return !slices.ContainsFunc(req.Compare, func(c *pb.Compare) bool { return len(c.RangeEnd) > 0 }) &&
 			!slices.ContainsFunc(req.Success, wide) && !slices.ContainsFunc(req.Failure, wide)
+	case *pb.LeaseTimeToLiveRequest:
+		return !req.Keys
 	case *pb.AlarmRequest, *pb.MemberListRequest, *pb.LeaseKeepAliveRequest:
 		return true
 	}
