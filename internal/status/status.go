@@ -87,7 +87,7 @@ type Replica struct {
 // A Hold is the way in which an operator keeps the cluster's version.
 type Hold string
 
-// The command holds it through the log, and the flag for as long as one member has it.
+// The command holds it through the log. Only a member of release 5 can have the flag.
 const (
 	HeldByCommand Hold = "swapline upgrade hold"
 	HeldByFlag    Hold = "--hold-cluster-version"

@@ -18,7 +18,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func newMoveWithCheapHashes(t *testing.T) *move {
@@ -56,15 +55,6 @@ func (m *move) stopTheCopy() {
 	m.ok(m.client(m.etcd, "root", "r").Put(m.ctx, strings.Repeat("k", 40_000), ""))
 }
 
-// Promises: move-2, lease-3.
-func TestBelowVersion5ALoginDoesNotWaitForTheCopyOfKeys(t *testing.T) {
-	m := newMoveWithCheapHashes(t)
-	m.followWithReader("--hold-cluster-version=4")
-	m.enableLogins()
-	m.stopTheCopy()
-	m.requireLogins(m.ours.Nodes()...)
-}
-
 // newMoveBehindUnderAnOldLeader has one upgraded voter, which is the first.
 func newMoveBehindUnderAnOldLeader(t *testing.T) *move {
 	m := newMoveWithCheapHashes(t)
@@ -82,14 +72,9 @@ func newMoveBehindUnderAnOldLeader(t *testing.T) *move {
 }
 
 // Promises: move-2, lease-3.
-func TestUnderALeaderOfTheFourthReleaseALoginDoesNotWaitForTheCopyOfKeys(t *testing.T) {
+func TestUnderALeaderOfTheLastReleaseALoginDoesNotWaitForTheCopyOfKeys(t *testing.T) {
 	m := newMoveBehindUnderAnOldLeader(t)
 	m.requireLogins(m.ours.Node(0))
-}
-
-func TestAtAReplicaOfTheFourthReleaseALoginDoesNotWaitForTheCopyOfKeys(t *testing.T) {
-	m := newMoveBehindUnderAnOldLeader(t)
-	knownbug.Fails(t, m.logIn(m.ours.Node(2), "app", "a"))
 }
 
 // Go's client tries its next endpoint only then, and its keep-alives wait.

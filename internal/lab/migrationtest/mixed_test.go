@@ -3,10 +3,8 @@
 package migrationtest
 
 import (
-	"context"
 	"errors"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -14,9 +12,9 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// followMixed starts three voters on the fourth release, each with its own way to etcd. It upgrades the first few, and has the very first lead.
+// followMixed starts three voters on the last release, each with its own way to etcd. It upgrades the first few, and has the very first lead.
 func (m *move) followMixed(upgraded int, flags ...string) (links []*link) {
-	old := clustertest.FourthRelease(m.t)
+	old := clustertest.FifthRelease(m.t)
 	links, builds := []*link{m.newLink(), m.newLink(), m.newLink()}, []string{old, old, old}
 	m.ours = clustertest.Start(m.t, cluster.Options{
 		Size: 3, Flags: flags, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
@@ -49,55 +47,12 @@ func (m *move) lead(n *cluster.Node) {
 	})
 }
 
-// Promises: move-3.
-func TestAMixedClusterRaisesNoFenceThatTheFourthReleaseCannotLift(t *testing.T) {
-	quota := []string{"--quota-backend-bytes=1000000"}
-	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, NodeFlags: func(int) []string { return quota }})
-	m.followMixed(1)
-	m.check(m.run(false, "a higher --quota-backend-bytes", "cut", "--ignore-clients"))
-	quota = nil
-	m.check(m.etcd.Node(0).Restart())
-	m.requireWritesSoon()
-	m.lead(m.ours.Node(0))
-	m.cut("--ignore-clients")
-}
-
 // Promises: move-2.
-func TestALeaderThatCannotReachEtcdPassesOverAVoterOfTheFourthRelease(t *testing.T) {
+func TestALeaderThatCannotReachEtcdPassesOverAVoterOfTheLastRelease(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1})
 	links := m.followMixed(2)
 	links[0].dark.Store(true)
-	links[2].dark.Store(true) // which that voter cannot say
+	links[2].dark.Store(true)
 	m.requireWritesSoon()
 	m.check(m.ours.WaitHealthy(m.ctx))
-}
-
-// Promises: move-2.
-func TestVotersOfTheFourthReleaseAnswerNothingOnceEtcdHasGoneBack(t *testing.T) {
-	m := newMove(t, cluster.Options{Size: 1})
-	m.followMixed(1)
-	m.check(m.etcd.Node(0).Wipe())
-	m.check(m.etcd.StartAll())
-	m.soon(func(context.Context) error { return m.run(true, "follows it no more", "status") })
-	old := m.client(m.etcd)
-	for range 20 {
-		m.ok(old.Put(m.ctx, "later", ""))
-	}
-	requireRefusals := func() {
-		t.Helper()
-		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-			for _, n := range m.ours.Nodes() {
-				brief, cancel := context.WithTimeout(m.ctx, time.Second)
-				_, read := pb.NewKVClient(n.Conn()).Range(brief, &pb.RangeRequest{Key: []byte("k/probe")})
-				_, put := pb.NewKVClient(n.Conn()).Put(brief, &pb.PutRequest{Key: []byte("k/probe")})
-				if cancel(); read == nil || put == nil {
-					t.Fatalf("at %s, a linearizable read gave %v, and a put %v", n.Name, read, put)
-				}
-			}
-		}
-	}
-	requireRefusals()
-	m.ours.Node(0).Kill()
-	m.ok(m.ours.Leader(m.ctx))
-	requireRefusals()
 }

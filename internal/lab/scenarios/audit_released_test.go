@@ -108,7 +108,7 @@ func TestReadReplicaThatDiffersWithAVoterAmongMixedBuildsGivesNoWrongAnswer(t *t
 //
 // Promises: audit-6.
 func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.T) {
-	for name, upgraded := range map[string]bool{"under the third release": false, "out of that voter's reach": true} {
+	for name, upgraded := range map[string]bool{"under the last release": false, "out of that voter's reach": true} {
 		t.Run(name, func(t *testing.T) {
 			m := startReleased(t, 3, auditOften)
 			differing, others := m.Node(0), m.Voters()[1:]

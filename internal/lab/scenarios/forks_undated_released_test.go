@@ -8,13 +8,14 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 // No epoch on either side of the fork has an ID or a time. The reader reaches one voter.
 //
 // Promises: fork-8.
 func TestVotersThatAreRevertedToBeforeAnUpgradeAreShownTheirLoss(t *testing.T) {
-	m := startReleased(t, 3)
+	m := startBuild(t, clustertest.ThirdRelease(t), 3)
 	voters := slices.Clone(m.Nodes())
 	m.put(voters[0], "saved", "before the upgrade")
 	m.converged(voters...)

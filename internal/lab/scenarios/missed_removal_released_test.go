@@ -11,7 +11,6 @@ func TestVoterThatMissedARemovalResumesWithAnOldBuild(t *testing.T) {
 	m.roll(m.current, absent)
 	m.lead(peer)
 	m.converged(m.Nodes()...)
-	m.awaitCounters(absent)
 	absent.Kill()
 	m.dropMember(peer, removed)
 	m.put(peer, "saved", "yes")

@@ -272,22 +272,6 @@ func TestPartialReplicaNeverPassesForAWholeOne(t *testing.T) {
 	}
 }
 
-func TestPartialReplicaWaitsForClusterVersion4(t *testing.T) {
-	s := start(t, 1, "--hold-cluster-version=3")
-	voter := s.Node(0)
-	s.put(voter, "in/key", "x")
-	partial, err := s.AddPartialReplica("in/")
-	s.must(err)
-	s.runWith("--hold-cluster-version=0", partial)
-	s.awaitLog(partial, "needs cluster version 4")
-	output, err := exec.CommandContext(s.within(patience), clustertest.Binary(t), "upgrade", "finish", "--endpoints", voter.ClientURL).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	s.awaitMetric(partial, installs, 1)
-	s.expect("in/key", "x", partial)
-}
-
 // Promises: read-11.
 func TestPartialReplicaGivesNoWrongAnswerAfterARollback(t *testing.T) {
 	t.Parallel()

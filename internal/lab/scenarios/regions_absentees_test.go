@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
 // loseEastWithOneReplicaAhead leaves "/app/late" only on the disk of the standby's first replica, which is stopped.
@@ -62,50 +60,6 @@ func TestForcedPromotionDoesNotGiveUpADiskThatWasSetAside(t *testing.T) {
 	}
 	s.run(s.east...)
 	s.expectKeys(s.app(s.east), "/app/late")
-}
-
-// startRegionsInAnUpgrade runs the fourth release on the nodes with these indexes.
-func startRegionsInAnUpgrade(t *testing.T, old ...int) *regions {
-	t.Helper()
-	released, current := clustertest.FourthRelease(t), clustertest.Binary(t)
-	return startRegionsWith(t, cluster.Options{Size: 3, Command: []string{"sh", "-c", `exec "$BUILD" serve $HOLD "$@"`, "sh"}, NodeEnv: func(index int) []string {
-		if slices.Contains(old, index) {
-			return []string{"BUILD=" + released, "HOLD="}
-		}
-		return []string{"BUILD=" + current, "HOLD=--hold-cluster-version=4"}
-	}})
-}
-
-// That release leaves out whichever replica is silent at the instant of the order, whatever a dry run has shown.
-//
-// Promises: region-2.
-func TestCommandGivesTheFourthReleaseNoForcedPromotion(t *testing.T) {
-	s := startRegionsInAnUpgrade(t, 3, 4, 5)
-	ahead := s.loseEastWithOneReplicaAhead()
-	s.run(ahead)
-	s.refuses("start one of the standby's replicas on this build", s.west, "promote", "west", "--force", asRoot)
-	ahead.Kill()
-	s.refuses("start one of the standby's replicas on this build", s.west[1:], "promote", "west", "--force", asRoot)
-
-	upgraded := s.west[2]
-	s.must(upgraded.Terminate(s.within(patience)))
-	s.must(upgraded.StartWith(nil, []string{"BUILD=" + clustertest.Binary(t)}))
-	s.refuses(`"replica-4"`, s.west, "promote", "west", "--force", asRoot)
-	s.region(s.west, "promote", "west", "--force", "--give-up=replica-4")
-	s.expectKeys(s.app(s.west[1:]))
-}
-
-// The released command gives its order to any replica.
-//
-// Promises: region-2.
-func TestUpgradedReplicaTakesNoOrderOfTheFourthReleaseThatLeavesOneOut(t *testing.T) {
-	s := startRegionsInAnUpgrade(t, 5)
-	ahead := s.loseEastWithOneReplicaAhead()
-	s.command = clustertest.FourthRelease(t)
-	s.refuses(`the endpoint of "replica-5"`, s.west[2:], "promote", "west", "--force", "--timeout=5s", asRoot)
-	s.run(ahead)
-	s.region(s.west[2:], "promote", "west", "--force")
-	s.expectKeys(s.app(s.west), "/app/late")
 }
 
 // Promises: region-2.

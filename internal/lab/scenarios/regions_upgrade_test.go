@@ -17,10 +17,10 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// startWithUpgradedStandby follows the manual's order. East has the fourth release until upgraded is set.
+// startWithUpgradedStandby follows the manual's order. East has the last release until upgraded is set.
 func startWithUpgradedStandby(t *testing.T, upgraded *atomic.Bool) *regions {
 	t.Helper()
-	released, current := clustertest.FourthRelease(t), clustertest.Binary(t)
+	released, current := clustertest.FifthRelease(t), clustertest.Binary(t)
 	s := startRegionsWith(t, cluster.Options{Size: 3, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"}, NodeEnv: func(index int) []string {
 		if index < 3 && !upgraded.Load() {
 			return []string{"BUILD=" + released}
@@ -41,14 +41,14 @@ func TestSwitchToAnUpgradedStandbyKeepsTheVersionThatTheOldPrimaryHas(t *testing
 	s.region(s.Nodes(), "promote", "west")
 	s.save(s.app(s.west), "/app/2")
 	time.Sleep(3 * time.Second) // in which the version could rise
-	if got := s.metric(s.west[0], "swapline_cluster_version"); got != float64(compat.Fourth) {
+	if got := s.metric(s.west[0], "swapline_cluster_version"); got != float64(compat.Fifth) {
 		t.Fatalf("the cluster is at version %v", got)
 	}
 	s.expectKeys(s.app(s.east), "/app/1", "/app/2")
 }
 
 // Promises: region-2, upgrade-2.
-func TestPrimaryOfTheFourthReleaseYieldsToItsUpgradedStandby(t *testing.T) {
+func TestPrimaryOfTheLastReleaseYieldsToItsUpgradedStandby(t *testing.T) {
 	var upgraded atomic.Bool
 	s := startWithUpgradedStandby(t, &upgraded)
 	for _, n := range s.east {
@@ -68,7 +68,7 @@ func TestPrimaryOfTheFourthReleaseYieldsToItsUpgradedStandby(t *testing.T) {
 }
 
 // Promises: region-2.
-func TestPrimaryOfTheFourthReleaseYieldsThoughTheVersionHasRisen(t *testing.T) {
+func TestPrimaryOfTheLastReleaseYieldsThoughTheVersionHasRisen(t *testing.T) {
 	for name, raise := range map[string]func(*regions){
 		"unregistered": func(s *regions) { s.region(s.west, "unregister", "east") },
 		"accepted": func(s *regions) {
@@ -109,7 +109,7 @@ func (s *regions) replaceEastAnd(raise func(*regions)) {
 }
 
 // Promises: upgrade-1.
-func TestPromotedClusterAdmitsNoEmptyDiskOfTheFourthRelease(t *testing.T) {
+func TestPromotedClusterAdmitsNoEmptyDiskOfTheLastRelease(t *testing.T) {
 	var upgraded atomic.Bool
 	s := startWithUpgradedStandby(t, &upgraded)
 	s.replaceEastAnd(func(s *regions) { s.region(s.west, "unregister", "east") })

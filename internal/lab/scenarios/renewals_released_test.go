@@ -39,7 +39,7 @@ func TestLeasesLastThroughARollingUpgrade(t *testing.T) {
 		}
 	}
 	check()
-	m.expectVersion(compat.Third, reader, first)
+	m.expectVersion(compat.Fifth, reader, first)
 	m.roll(m.current, m.Node(1), m.Node(2))
 	m.awaitMetric(reader, clusterVersion, float64(compat.Newest))
 	check()

@@ -32,7 +32,7 @@ func TestRestoredFounderWaitsForFoundersWhoseBuildIsTooOld(t *testing.T) {
 		m.restartAs(m.released, n)
 	}
 	m.run(restored)
-	m.awaitLogNotService(restored, "knows cluster versions up to 3")
+	m.awaitLogNotService(restored, "knows cluster versions up to 5")
 	upgrade(blank...)
 	m.expect("saved", "yes", m.Nodes()...)
 }

@@ -93,19 +93,6 @@ func TestRevertSpendsARateLimitOnItsWrites(t *testing.T) {
 	s.expect("/app/key", "old", n)
 }
 
-func TestRevertIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
-	s := start(t, 1, "--hold-cluster-version=5")
-	n := s.Node(0)
-	to := fmt.Sprint("--to=", s.put(n, "/app/key", "old"))
-	s.put(n, "/app/key", "bad")
-	refusal, _ := s.command(n, "revert", "--prefix=/app/", to, "--yes")
-	s.matches(refusal, "needs cluster version 6.*swapline upgrade finish")
-	s.expect("/app/key", "bad", n)
-	s.succeeds(s.command(n, "upgrade", "finish"))
-	s.revert(n, to, "--yes")
-	s.expect("/app/key", "old", n)
-}
-
 // Promises: restore-9.
 func TestRevertRecreatesNoKeyOnceACompactionHidesItsDeletion(t *testing.T) {
 	s := start(t, 1)

@@ -29,7 +29,7 @@ type mixed struct {
 
 func layOutReleased(t *testing.T, size int, flags ...string) *mixed {
 	t.Helper()
-	return layOutBuilds(t, clustertest.ThirdRelease(t), size, flags...)
+	return layOutBuilds(t, clustertest.FifthRelease(t), size, flags...)
 }
 
 func layOutBuilds(t *testing.T, released string, size int, flags ...string) *mixed {
@@ -48,7 +48,7 @@ func layOutBuilds(t *testing.T, released string, size int, flags ...string) *mix
 // startReleased runs a cluster of the release from which a rolling upgrade starts.
 func startReleased(t *testing.T, size int, flags ...string) *mixed {
 	t.Helper()
-	return startBuild(t, clustertest.ThirdRelease(t), size, flags...)
+	return startBuild(t, clustertest.FifthRelease(t), size, flags...)
 }
 
 // startSecondRelease is for tests of what that release leaves on its disks.
@@ -111,18 +111,9 @@ func (m *mixed) addReader() *node {
 
 // Promises: upgrade-1.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	upgradeUnderLoad(t, clustertest.ThirdRelease(t), compat.Third)
-}
-
-// Promises: upgrade-1.
-func TestRollingUpgradeFromTheFourthReleaseUnderLoad(t *testing.T) {
-	upgradeUnderLoad(t, clustertest.FourthRelease(t), compat.Fourth)
-}
-
-func upgradeUnderLoad(t *testing.T, released string, from compat.Version) {
 	for name, load := range map[string]torture.Load{"open": {Seed: 1, Rate: 400}, "with users": {Seed: 1, Rate: 400, User: "root", Password: rootPassword}} {
 		t.Run(name, func(t *testing.T) {
-			m := startBuild(t, released, 3, auditOften)
+			m := startReleased(t, 3, auditOften)
 			early, late := m.addReader(), m.addReader()
 			first, second, last := m.Node(0), m.Node(1), m.Node(2)
 			ids := m.memberIDs()
@@ -149,7 +140,7 @@ func upgradeUnderLoad(t *testing.T, released string, from compat.Version) {
 				m.roll(m.current, early, first, second)
 				auditUnder(first)
 				m.awaitLog(first, "the cluster's version stays until")
-				m.expectVersion(from, m.Nodes()...)
+				m.expectVersion(compat.Fifth, m.Nodes()...)
 
 				// Until the version is raised, a replica can go back on its own disk.
 				m.roll(m.released, first, early)
@@ -216,35 +207,14 @@ func TestFilesPassBetweenBuilds(t *testing.T) {
 			m.whole(behind)
 			m.expect("saved", "1", m.Nodes()...)
 			m.converged(m.Nodes()...)
-			m.expectVersion(compat.Third, m.Nodes()...)
+			m.expectVersion(compat.Fifth, m.Nodes()...)
 		})
 	}
 }
 
-// Until its file has come, it takes the cluster to be at version 1.
-func TestOldBuildWithNoFileRenewsLeasesUnderAnUpgradedLeader(t *testing.T) {
-	m := startReleased(t, 3, shortLog...)
-	blank, others := m.Node(0), m.Nodes()[1:]
-	m.roll(m.current, others...)
-	m.lead(others[0])
-	m.fill(others[0], "filler/", fillerValues, fillerBytes)
-	m.grant(others[0], 7, 600)
-	m.must(blank.Wipe())
-	m.SetLinks(others, []*node{blank}, cluster.Link{BytesPerSecond: 128 << 10})
-	m.run(blank)
-	m.eventually("a keep-alive", func() error {
-		reply, err := torture.Renew(m.within(requestTimeout), pb.NewLeaseClient(blank.Conn()), 7)
-		if err == nil && reply.TTL != 600 {
-			t.Fatalf("the TTL is %d", reply.TTL)
-		}
-		return err
-	})
-	m.expectVersion(compat.First, blank)
-}
-
 // Promises: upgrade-1.
 func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
-	otherVersion := fmt.Sprintf("its cluster is at version %d, and this build knows up to %d", compat.Newest, compat.Third)
+	otherVersion := fmt.Sprintf("its cluster is at version %d, and this build knows up to %d", compat.Newest, compat.Fifth)
 	m := startReleased(t, 3)
 	reader, victim := m.addReader(), m.Node(2)
 	m.put(m.Node(0), "saved", "1")
@@ -254,7 +224,7 @@ func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
 	victim.Kill()
 	leader, _ := m.roles()
 	m.awaitLog(leader, "members="+victim.Name)
-	m.expectVersion(compat.Third, leader)
+	m.expectVersion(compat.Fifth, leader)
 	m.roll(m.current, victim)
 	m.awaitMetric(victim, clusterVersion, float64(compat.Newest))
 
@@ -299,7 +269,7 @@ func TestFoundersOfBothBuildsStartAtTheOlderVersion(t *testing.T) {
 			m.whole(m.Nodes()...)
 			m.put(m.Node(0), "saved", "1")
 			m.converged(m.Nodes()...)
-			m.expectVersion(compat.Third, m.Node(current))
+			m.expectVersion(compat.Fifth, m.Node(current))
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -23,7 +22,6 @@ var commandFaults = []torture.Fault{{Name: "drain", Weight: 6, Run: story(scene.
 // drawTogether gives a setting each feature that other seeds have only now and then.
 func (s *Setting) drawTogether(random *rand.Rand) {
 	s.ReadReplicas, s.Logins = max(s.ReadReplicas, 2), random.IntN(4) > 0
-	s.Version = pick(random, []compat.Version{0, 0, 0, compat.Fourth})
 	if s.SmallJobs == 0 {
 		s.SmallJobs = torture.SmallJobs
 	}
