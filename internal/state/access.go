@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -28,6 +29,20 @@ func OpenSession(now auth.ClockReading, claim, proof string, life time.Duration)
 func ExtendSessions(now auth.ClockReading, tokens []string) Command {
 	report := auth.NewReport(now, tokens)
 	return append(envelope{kind: kindExtendSessions, credential: Server}.seal(len(report)), report...)
+}
+
+// RetireSecret encodes one step in the replacement of a secret that is from before cluster version 6.
+// It is due for as long as [auth.HasOldSecret] holds, and ends no token.
+func RetireSecret() Command {
+	return envelope{kind: kindRetireSecret, credential: Server, secret: []byte(rand.Text())}.seal(0)
+}
+
+func (u *update) retireSecret(e envelope) error {
+	if !e.credential.IsServer() {
+		return schema.ErrMalformed
+	}
+	u.effects.AuthChanged = true
+	return auth.RetireSecret(u.batch, auth.Command{Kind: byte(e.kind), Secret: e.secret})
 }
 
 // Renews reports whether the command renews leases, or opens or extends sessions.

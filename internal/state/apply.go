@@ -206,6 +206,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.holdVersion(e.body)
 	case kindOpenSession, kindExtendSessions:
 		result.TTLs, err = u.keepSessions(e)
+	case kindRetireSecret:
+		err = u.retireSecret(e)
 	case kindSpendRevision:
 		err = u.spendRevision(e.body)
 	case kindSkipRevisions:

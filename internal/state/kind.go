@@ -71,6 +71,7 @@ const (
 	kindExtendedTxn kind = 120 // kindManyOpsTxn, but it may use UnchangedSince
 
 	kindPromiseLeases kind = 130
+	kindRetireSecret  kind = 126
 )
 
 // since returns the cluster version that brought the kind.
@@ -144,6 +145,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindSkipRevisions:  {},
 	kindChoose:         {},
 	kindWithdraw:       {},
+	kindRetireSecret:   {},
 	kindExtendedTxn:    {}, // opened as kindTxn
 }
 

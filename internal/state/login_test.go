@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -21,14 +19,11 @@ func (n *node) beginLogin(name, password, token string) auth.Attempt {
 	})
 }
 
-// prove ties a claim to a password as releases 3 and 4 did, with the key that is in the file.
-func (n *node) prove(claim, password string) string {
-	return read(n, func(r backend.Reader) (string, error) {
-		stored, err := r.Get(schema.MetaBucket, []byte("auth"))
-		settings := schema.Decoder{Rest: stored}
-		_, _, secret := settings.Uint(), settings.Take(sha256.Size), settings.Bytes()
-		return auth.ProofBy(secret, claim, password), err
-	})
+var proofKey = []byte("a key that is not in the file")
+
+// judge checks a login against the proof in the token that came with it.
+func (n *node) judge(name, password, token string) auth.Attempt {
+	return n.beginLogin(name, password, token).JudgedBy(proofKey, auth.ProofIn(token))
 }
 
 // The password here matches no hash, so nothing but the token's proof can know it.
@@ -36,23 +31,23 @@ func TestLiveTokenProvesThePasswordThatItWasIssuedFor(t *testing.T) {
 	const password = "known to the token alone"
 	n := withAlice(newNode(t))
 	claim := n.forge("alice", forSession)
-	command, tokenAt := OpenSession(auth.ClockReading{}, claim, n.prove(claim, password), time.Hour)
+	command, tokenAt := OpenSession(auth.ClockReading{}, claim, auth.ProofBy(proofKey, claim, password), time.Hour)
 	token := tokenAt(n.applyCommand(command, true).Index)
-	attempt := n.beginLogin("alice", password, token)
+	attempt := n.judge("alice", password, token)
 	same(t, "known", attempt.Known(), true)
 	same(t, "answer", attempt.Answer, token)
 
-	same(t, "another password known", n.beginLogin("alice", "other", token).Known(), false)
-	same(t, "another user known", n.beginLogin("root", password, token).Known(), false)
-	forged := strings.Replace(token, auth.ProofIn(token), n.prove(claim, "other"), 1)
-	same(t, "known by a proof made from the file", n.beginLogin("alice", "other", forged).Known(), false)
+	same(t, "another password known", n.judge("alice", "other", token).Known(), false)
+	same(t, "another user known", n.judge("root", password, token).Known(), false)
+	forged := strings.Replace(token, auth.ProofIn(token), auth.ProofBy(proofKey, claim, "other"), 1)
+	same(t, "known by a proof that was not issued", n.judge("alice", "other", forged).Known(), false)
 
 	n.report(auth.ClockReading{Now: 31 * time.Minute})
-	attempt = n.beginLogin("alice", password, token)
+	attempt = n.judge("alice", password, token)
 	same(t, "known late in its life", attempt.Known(), true)
 	same(t, "answer late in its life", attempt.Answer, claim)
 	n.report(auth.ClockReading{Now: time.Hour})
-	same(t, "known once expired", n.beginLogin("alice", password, token).Known(), false)
+	same(t, "known once expired", n.judge("alice", password, token).Known(), false)
 }
 
 func TestTokensAreHiddenFromTheThirdVersionOn(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 // Promises: upgrade-3.
 func TestFullStopKeepsTheWriteAfterALongEntry(t *testing.T) {
 	forOlderReleases(t, 3, []string{auditOften}, func(m *mixed, _ string) {
-		writer, behind := m.Node(0), m.Node(2)
-		m.lead(writer)
+		writer, followers := m.roles()
+		behind := followers[0]
 		m.fillCrowd(writer, 20_000, 0)
 		m.converged(m.Nodes()...)
 		behind.Kill()
@@ -36,7 +36,6 @@ func TestFullStopKeepsTheWriteAfterALongEntry(t *testing.T) {
 //
 // Promises: upgrade-3.
 func TestFullStopInTheMiddleOfAJobFinishesIt(t *testing.T) {
-	t.Parallel()
 	m := startBuild(t, clustertest.FourthRelease(t), 1)
 	n := m.Node(0)
 	m.fillCrowd(n, 100_000, 0)

@@ -79,14 +79,18 @@ func TestReplicaThatIsUpgradedTooEarlyServesNobodyAndCanGoBack(t *testing.T) {
 		m.put(old, "saved", "2")
 		m.isOutdated(early)
 
-		back := m.released
-		if back == clustertest.FirstRelease(m.t) { // this build has converted the file, which release 2 reads
-			back = clustertest.SecondRelease(m.t)
-		}
-		m.roll(back, early)
+		m.roll(m.wayBack(), early)
 		m.expect("saved", "2", m.Nodes()...)
 		m.neverDoubted(m.Nodes()...)
 	})
+}
+
+// wayBack returns the build for a disk that this build has opened too early. Release 1 cannot read that any more.
+func (m *mixed) wayBack() string {
+	if m.released == clustertest.FirstRelease(m.t) {
+		return clustertest.SecondRelease(m.t)
+	}
+	return m.released
 }
 
 // isOutdated requires a node to refuse even the calls that need no leader.
@@ -108,7 +112,6 @@ func (m *mixed) isOutdated(n *node) {
 //
 // Promises: upgrade-2.
 func TestUpgradedVoterStaysOutOfAClusterThatRelease5HoldsBelowVersion5(t *testing.T) {
-	t.Parallel()
 	m := layOutBuilds(t, clustertest.FifthRelease(t), 3)
 	const hold = "--hold-cluster-version=4"
 	for _, n := range m.Nodes() {
@@ -133,7 +136,6 @@ func TestUpgradedVoterStaysOutOfAClusterThatRelease5HoldsBelowVersion5(t *testin
 //
 // Promises: upgrade-3.
 func TestFullStopAndRestoreEndAHoldBelowVersion5(t *testing.T) {
-	t.Parallel()
 	m := startBuild(t, clustertest.FourthRelease(t), 1)
 	n := m.Node(0)
 	m.expectOperation(n, true, "stays at version 4", "upgrade", "hold")
@@ -155,7 +157,6 @@ func TestFullStopAndRestoreEndAHoldBelowVersion5(t *testing.T) {
 //
 // Promises: reboot-2.
 func TestCounterFromBeforeARunOnRelease3ProvesNothing(t *testing.T) {
-	t.Parallel()
 	m := startBuild(t, clustertest.ThirdRelease(t), 3)
 	witness, reverted, behind := m.Node(0), m.Node(1), m.Node(2)
 	fifth := clustertest.FifthRelease(t)
@@ -199,7 +200,7 @@ func TestWipedFounderFoundsNothingBesideAnOlderRelease(t *testing.T) {
 		wiped.Kill()
 
 		for _, n := range m.Nodes() {
-			m.restartAs(m.released, n)
+			m.restartAs(m.wayBack(), n)
 		}
 		m.whole(wiped)
 		m.expect("saved", "yes", append(survivors, wiped)...)
@@ -215,12 +216,14 @@ func TestFullStopKeepsUsersAndLeases(t *testing.T) {
 		_, granted := pb.NewLeaseClient(first.Conn()).LeaseGrant(before, &pb.LeaseGrantRequest{ID: 7, TTL: 600})
 		_, put := pb.NewKVClient(first.Conn()).Put(before, &pb.PutRequest{Key: []byte("leased"), Lease: 7})
 		m.must(errors.Join(granted, put))
-		var oldTokens error
-		if m.released == clustertest.FirstRelease(m.t) { // whoever has a backup can sign one
-			oldTokens = rpctypes.ErrGRPCInvalidAuthToken
+		// Whoever has a backup can sign a token of release 1, and test guesses against one of release 3 or 4.
+		oldTokens := rpctypes.ErrGRPCInvalidAuthToken
+		if m.released == clustertest.SecondRelease(m.t) {
+			oldTokens = nil
 		}
 
 		m.upgradeTogether(m.Nodes()...)
+		m.awaitVersion(compat.Newest, m.Nodes()...)
 		m.expectToken(before, oldTokens, m.Nodes()...)
 		m.expectToken(m.within(patience), rpctypes.ErrGRPCUserEmpty, m.Nodes()...)
 		for _, n := range m.Nodes() {

@@ -3,13 +3,15 @@ package auth
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
+	"strings"
 	"time"
 
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// Only the entries of old logs and archives reach this file: a client can no longer present a bare claim.
+// Only the entries of old logs and archives reach this file: no build gives out such tokens any more.
 
 var claimGraceKey = []byte("claimgrace")
 
@@ -55,3 +57,29 @@ func (a settings) takesBareClaims() (bool, error) {
 	cluster, clusterErr := schema.ClusterID(a.r)
 	return grace != nil && grace.cluster == cluster && bytes.Equal(grace.secret, a.secret), cmp.Or(graceErr, clusterErr)
 }
+
+// signatureMark, in a token's RANDOM, comes before a public key and its signature. The third release
+// opened some sessions before their users were known, under the digest of a key that later signed the
+// claim.
+const signatureMark = "~"
+
+// digestOf returns the digest of the session that the part of a token after its index opens.
+func digestOf(private string) tokenDigest {
+	front, claim, _ := strings.Cut(private, ".")
+	random, encoded, signed := strings.Cut(front, signatureMark)
+	if !signed {
+		return hashOf(private)
+	}
+	signature, err := tokenEncoding.DecodeString(encoded)
+	if err != nil || len(signature) != ed25519.PublicKeySize+ed25519.SignatureSize {
+		return tokenDigest{}
+	}
+	public := signature[:ed25519.PublicKeySize]
+	if !ed25519.Verify(public, []byte(random+"."+claim), signature[len(public):]) {
+		return tokenDigest{}
+	}
+	return digestOfKey(public)
+}
+
+// digestOfKey hashes what no token without a signature can be.
+func digestOfKey(public ed25519.PublicKey) tokenDigest { return hashOf(signatureMark + string(public)) }

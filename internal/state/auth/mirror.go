@@ -111,8 +111,12 @@ func Mirror(b *backend.Batch, c Command) (recheck []Subject, _ error) {
 		a.narrowed(string(name))
 	}
 	if changes.Enabled != a.enabled {
-		if a.secret, a.recheck = nil, []Subject{{}}; changes.Enabled {
-			a.secret = c.Secret
+		var secret []byte
+		if changes.Enabled {
+			secret = c.Secret
+		}
+		if err := a.setSecret(secret); err != nil {
+			return nil, err
 		}
 	}
 	a.commit(c)

@@ -35,6 +35,7 @@ type settings struct {
 	revision uint64 // etcd's auth revision, which starts at 1
 	epoch    epoch
 	secret   []byte // signs claims; drawn anew each time that auth is enabled
+	retirement
 }
 
 func loadSettings(r backend.Reader) (settings, error) {
@@ -48,6 +49,7 @@ func loadSettings(r backend.Reader) (settings, error) {
 	copy(a.epoch[:], d.Take(sha256.Size))
 	a.secret = d.Bytes()
 	a.enabled = len(a.secret) > 0
+	a.retirement = takeRetirement(&d)
 	if d.Bad {
 		return a, schema.Damaged("malformed auth settings")
 	}
@@ -64,7 +66,9 @@ func Enabled(r backend.Reader) (bool, error) {
 }
 
 func (a settings) store(b *backend.Batch) {
-	b.Put(schema.MetaBucket, settingsKey, schema.AppendBytes(append(schema.AppendInt(nil, int64(a.revision)), a.epoch[:]...), a.secret))
+	stored := append(schema.AppendInt(nil, int64(a.revision)), a.epoch[:]...)
+	stored = schema.AppendBytes(stored, a.secret)
+	b.Put(schema.MetaBucket, settingsKey, a.retirement.append(stored))
 }
 
 // An edit is one command of the Auth API.
@@ -114,8 +118,8 @@ func (a *edit) perform(req proto.Message, secret []byte) error {
 	case *pb.AuthEnableRequest:
 		return a.enable(secret)
 	case *pb.AuthDisableRequest:
-		a.secret, a.changed, a.recheck = nil, a.enabled, []Subject{{}}
-		return nil
+		a.changed = a.enabled
+		return a.setSecret(nil)
 	case *pb.AuthUserAddRequest:
 		return a.addUser(req)
 	case *pb.AuthUserDeleteRequest:
@@ -152,8 +156,16 @@ func (a *edit) enable(secret []byte) error {
 	case len(secret) == 0:
 		return schema.ErrMalformed
 	}
-	a.secret, a.changed, a.recheck = secret, true, []Subject{{}}
-	return nil
+	a.changed = true
+	return a.setSecret(secret)
+}
+
+// setSecret ends every token. An empty secret turns authentication off.
+func (a *edit) setSecret(secret []byte) error {
+	rules, err := schema.RulesOf(a.r)
+	a.secret, a.recheck = secret, []Subject{{}}
+	a.retirement = retirement{safeSecret: rules.SafeSecrets && len(secret) > 0}
+	return err
 }
 
 // Answer answers a read of the Auth API that has been authorised. It calls spend with the size of each name that it lists.

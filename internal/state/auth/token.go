@@ -80,9 +80,9 @@ func signClaim(secret []byte, u *user, expiry string) string {
 	return fields + tokenEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// sealOf digests all that ends a user's tokens when it changes.
-func (a settings) sealOf(u *user) string {
-	sum := sha256.Sum256(schema.AppendInt(schema.AppendBytes(schema.AppendBytes(nil, a.secret), u.Password), int64(u.passwordSet)))
+// sealBy digests all that ends a user's tokens when it changes.
+func sealBy(secret []byte, u *user) string {
+	sum := sha256.Sum256(schema.AppendInt(schema.AppendBytes(schema.AppendBytes(nil, secret), u.Password), int64(u.passwordSet)))
 	return string(sum[:])
 }
 
@@ -112,10 +112,11 @@ func (a settings) claimant(claim string) (*Principal, error) {
 	if !ok || err != nil {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
-	switch u, err := findUser(a.r, string(name)); {
-	case err != nil:
+	signed, err := a.claimOf(string(name), expiry)
+	if err != nil {
 		return nil, err
-	case u == nil || !hmac.Equal([]byte(claim), []byte(signClaim(a.secret, u, expiry))):
+	}
+	if !hmac.Equal([]byte(claim), []byte(signed)) {
 		return nil, rpctypes.ErrGRPCInvalidAuthToken
 	}
 	p, err := a.principal(string(name))
@@ -123,4 +124,17 @@ func (a settings) claimant(claim string) (*Principal, error) {
 		claimants.put(a.epoch, strings.Clone(claim), p)
 	}
 	return p, err
+}
+
+// claimOf returns the one valid claim with that name and expiry, or "" if there is no such user.
+func (a settings) claimOf(name, expiry string) (string, error) {
+	u, err := findUser(a.r, name)
+	if err != nil || u == nil {
+		return "", err
+	}
+	if expiry != noExpiry {
+		return signClaim(a.secret, u, expiry), nil
+	}
+	current, err := a.marksOf(u)
+	return current.claim, err
 }

@@ -58,6 +58,11 @@ type Rules struct {
 	SpareHoldTime bool
 	// OldEpochs: the file keeps the epochs that have dropped out of its history.
 	OldEpochs bool
+
+	// From version 6.
+
+	// SafeSecrets: the file notes that a new secret for tokens has keyed no proof of a password.
+	SafeSecrets bool
 }
 
 // RulesOf returns the rules by which the entry after r's last applies.
@@ -88,5 +93,7 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		ContenderLists:     version >= compat.Fifth,
 		SpareHoldTime:      version >= compat.Fifth,
 		OldEpochs:          version >= compat.Fifth,
+
+		SafeSecrets: version >= compat.Sixth,
 	}, nil
 }

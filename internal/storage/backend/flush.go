@@ -39,6 +39,7 @@ func (g *generation) flush() (int, error) {
 // batchOf returns an overlay's changes.
 func batchOf(mark Mark, changes *overlay) *btree.Batch {
 	batch := &btree.Batch{Label: mark.label(), Records: slices.Clip(changes.records)}
+	batch.Unbuffered[Settings] = true // it holds a secret, which no backup may show once it has been replaced
 	for b := range Bucket(buckets) {
 		if b != Records {
 			batch.Trees[b] = make([]btree.Change, 0, changes.len(b))

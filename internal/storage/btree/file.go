@@ -43,6 +43,8 @@ type Batch struct {
 	Label   Label
 	Records []Record
 	Trees   [Trees][]Change
+	// Unbuffered sends a tree's changes straight to its leaves. What they replace is then in no later image.
+	Unbuffered [Trees]bool
 }
 
 func newFile(device Device, cache *Cache) *File {
@@ -161,10 +163,10 @@ func (f *File) changeHeaps(b *Batch) error {
 		if err := f.changeRecords(f.device, b.Records); err != nil {
 			return err
 		}
-		return f.changeTrees(f.device, &b.Trees)
+		return f.changeTrees(f.device, b)
 	}
 	device, trees := &sharedDevice{Device: f.device}, make(chan error)
-	go func() { trees <- f.changeTrees(device, &b.Trees) }()
+	go func() { trees <- f.changeTrees(device, b) }()
 	err := f.changeRecords(device, b.Records)
 	return cmp.Or(err, <-trees)
 }
@@ -197,11 +199,12 @@ func (f *File) changeRecords(device Device, records []Record) error {
 	return f.extend(recordHeap, &a)
 }
 
-func (f *File) changeTrees(device Device, changes *[Trees][]Change) error {
+func (f *File) changeTrees(device Device, b *Batch) error {
+	changes := &b.Trees
 	u := newUpdater(f, device)
 	f.pageBytes = 0
 	for i := range f.trees {
-		u.drain = f.cleaner.drainOf(i)
+		u.drain, u.unbuffered = f.cleaner.drainOf(i), b.Unbuffered[i]
 		if len(changes[i]) > 0 || u.drain != nil && f.trees[i].height >= groupHeight {
 			if err := u.update(&f.trees[i], changes[i]); err != nil {
 				return err

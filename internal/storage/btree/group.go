@@ -35,7 +35,7 @@ func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool,
 			spent += pageSizeAt(0) / 2
 		}
 	}
-	if forced || spent >= leavesTouched(&branch, &old, *changes)*c.leafCost() {
+	if forced || u.unbuffered || spent >= leavesTouched(&branch, &old, *changes)*c.leafCost() {
 		*changes = u.unbuffer(&old, *changes)
 		return false, nil
 	}

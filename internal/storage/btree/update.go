@@ -28,8 +28,9 @@ type Change struct {
 // An updater writes the new pages of one commit. It reads only pages of earlier commits.
 type updater struct {
 	*File
-	appenders [recordHeap]appender
-	drain     *drain // nil unless this tree's buffers are being emptied
+	appenders  [recordHeap]appender
+	drain      *drain // nil unless this tree's buffers are being emptied
+	unbuffered bool   // see Batch.Unbuffered
 	// busyLeaves is how many more of the leaves that are being rewritten were in the cache than not.
 	// If there are more, the new ones take their place there.
 	busyLeaves int
