@@ -3,6 +3,7 @@
 package scenarios
 
 import (
+pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"testing"
 
 	"github.com/swapline/swapline/internal/compat"
@@ -17,7 +18,7 @@ func TestFullStopKeepsTheWriteAfterALongEntry(t *testing.T) {
 	forOlderReleases(t, 3, []string{auditOften}, func(m *mixed, _ string) {
 		writer, followers := m.roles()
 		behind := followers[0]
-		m.fillCrowd(writer, 20_000, 0)
+		m.putMany(writer, 20_000, func(i int64) *pb.PutRequest { return &pb.PutRequest{Key: crowdKey(i)} })
 		m.converged(m.Nodes()...)
 		behind.Kill()
 		m.must(endings["deletion"](m.within(patience), writer))

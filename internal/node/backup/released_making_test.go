@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/swapline/swapline/internal/api/v3lockpb"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
@@ -23,13 +25,13 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// TestMakingAReleasesSample adds a release's archive to testdata. After a release, list its build here and run:
+// TestMakingAReleasesSample adds a release's data to testdata. After a release, list its build here and run:
 //
-//	go test -tags external ./internal/node/backup -run MakingAReleasesSample -record release-5
+//	go test -tags external ./internal/node/backup -run MakingAReleasesSample -record release-6
 func TestMakingAReleasesSample(t *testing.T) {
 	build := map[string]func(testing.TB) string{
 		"release-1": clustertest.FirstRelease, "release-2": clustertest.SecondRelease, "release-3": clustertest.ThirdRelease,
-		"release-4": clustertest.FourthRelease,
+		"release-4": clustertest.FourthRelease, "release-5": clustertest.FifthRelease,
 	}[*record]
 	if build == nil {
 		t.Skip("only with -record and the name of a release")
@@ -49,15 +51,83 @@ func TestMakingAReleasesSample(t *testing.T) {
 	s.beRefused()
 	s.login().logWorkWithATokenAndLeases()
 
+	var limits string
+	if *record >= "release-5" {
+		limits = s.logLimitsAndLocks(build(t))
+	}
+
 	check(t, s.SaveBackup(s.ctx, r.backup()))
-	said, err := json.Marshal(s.testify())
-	check(t, errors.Join(err, os.WriteFile(r.testimony(), said, 0o600)))
+	s.testify(r, limits)
 	c.KillAll()
 	putBackFirst()
 	putBackSecond()
 	for i, n := range c.Nodes() {
 		check(t, os.CopyFS(r.voter(i), os.DirFS(n.DataDir)))
 	}
+	r.keep(t)
+}
+
+// TestMakingAnArchivesSample is TestMakingAReleasesSample for a read replica's archive.
+func TestMakingAnArchivesSample(t *testing.T) {
+	var build string
+	var voterFlags []string
+	switch *record {
+	case "archive-release-4":
+		build = clustertest.FourthRelease(t)
+	case "archive-release-5":
+		build = clustertest.FifthRelease(t)
+	case "archive-version-3":
+		build, voterFlags = clustertest.FifthRelease(t), []string{"--hold-cluster-version=3"}
+	default:
+		t.Skip("only with -record and the name of an archive")
+	}
+	r, written := releaseSample(t.TempDir()), filepath.Join(t.TempDir(), "archive")
+	c := clustertest.Start(t, cluster.Options{Size: 1, Command: []string{build, "serve"}, NodeFlags: func(index int) []string {
+		if index == 0 {
+			return voterFlags
+		}
+		return []string{"--archive", written}
+	}})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	reader, err := c.AddReadReplica()
+	check(t, err)
+	s := &server{c.Node(0), t, ctx}
+	awaitArchive := func() {
+		var status pb.StatusResponse
+		check(t, s.ask(&pb.StatusRequest{}, &status))
+		check(t, cluster.Poll(ctx, func() error {
+			files, _ := filepath.Glob(fmt.Sprintf("%s/*-r%d-*", written, status.Header.Revision)) // the pattern is valid
+			if len(files) == 0 {
+				return errors.New("the archive lacks the last revision")
+			}
+			return nil
+		}))
+	}
+	check(t, cluster.Poll(ctx, func() error { // the base comes first, so that all of the history is in entries
+		if bases, _ := filepath.Glob(written + "/*.db"); len(bases) == 0 {
+			return errors.New("the archive has no base")
+		}
+		return nil
+	}))
+
+	s.tell(sampleHistory()...)
+	s.beRefused()
+	s.login().logWorkWithATokenAndLeases()
+	var limits string
+	if voterFlags == nil {
+		limits = s.logLimitsAndLocks(build)
+	}
+	s.tell(&pb.PutRequest{Key: []byte("last")})
+	s.testify(r, limits)
+	awaitArchive()
+	check(t, reader.Terminate(ctx))
+	check(t, os.CopyFS(r.archive(), os.DirFS(written)))
+	r.keep(t)
+}
+
+// keep packs the sample into testdata.
+func (r releaseSample) keep(t *testing.T) {
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
 	check(t, errors.Join(archive.AddFS(os.DirFS(string(r))), archive.Close()))
@@ -109,16 +179,38 @@ func (s *server) logWorkWithATokenAndLeases() {
 	}))
 }
 
-func (s *server) testify() testimony {
-	said := testimony{Survey: survey(s.t, s)}
+// logLimitsAndLocks logs quotas and a write past one, rate limits, a lease hold, and a lock with two calls on its key.
+// It returns the limits as the build lists them.
+func (s *server) logLimitsAndLocks(build string) string {
+	s.operate(build, "quota", "set", "few/", "--keys=1", "--bytes=1KiB")
+	s.operate(build, "quota", "set-user", "alice", "--leases=3", "--watches=4")
+	s.operate(build, "rate", "set", "few/", "--writes=500")
+	s.operate(build, "leases", "hold", "1m")
+	s.operate(build, "leases", "release")
+	s.tell(&pb.PutRequest{Key: []byte("few/1")})
+	if s.ask(&pb.PutRequest{Key: []byte("few/2")}, new(pb.PutResponse)) == nil {
+		s.t.Fatal("a put went past its quota")
+	}
+	for range 2 {
+		_, err := v3lockpb.NewLockClient(s.Conn()).Lock(s.ctx, &v3lockpb.LockRequest{Name: []byte("lock"), Lease: 2})
+		check(s.t, err)
+	}
+	return s.limits(build)
+}
+
+// testify writes the sample's testimony.
+func (s *server) testify(r releaseSample, limits string) {
+	said := testimony{Survey: survey(s.t, s), Limits: limits}
 	check(s.t, cluster.Poll(s.ctx, func() error {
 		var before, after pb.StatusResponse
 		var hash pb.HashResponse
 		err := errors.Join(s.ask(&pb.StatusRequest{}, &before), s.ask(&pb.HashRequest{}, &hash), s.ask(&pb.StatusRequest{}, &after))
-		if said.Index, said.Hash = after.RaftAppliedIndex, hash.Hash; before.RaftAppliedIndex != said.Index {
+		said.Index, said.Revision, said.Hash = after.RaftAppliedIndex, after.Header.GetRevision(), hash.Hash
+		if before.RaftAppliedIndex != said.Index {
 			return errors.New("the log has moved on")
 		}
 		return err
 	}))
-	return said
+	encoded, err := json.Marshal(said)
+	check(s.t, errors.Join(err, os.WriteFile(r.testimony(), encoded, 0o600)))
 }

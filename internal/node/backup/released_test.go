@@ -19,31 +19,40 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// Each of releases names an archive of what that release's own build left: the directories of three
+// Each of releases names a zip file of what that release's own build left: the directories of three
 // voters that were killed together, a backup, and a [testimony]. The first voter has all of the history
 // in its log, the second has part of it in its file, and the third was down for the last part.
 // TestMakingAReleasesSample made them. Never replace one; add another.
-var releases = []string{"release-1", "release-2", "release-3", "release-4"}
+var releases = []string{"release-1", "release-2", "release-3", "release-4", "release-5"}
+
+// Each of archives names a zip file of a read replica's archive and a [testimony]. Release 4 brought archives.
+// The last is from release 5 in a cluster that it held at version 3, where a long entry applied whole.
+// TestMakingAnArchivesSample made them.
+var archives = []string{"archive-release-4", "archive-release-5", "archive-version-3"}
 
 const releaseVoters = 3
 
 // A testimony is what a release said of its store.
 type testimony struct {
 	Survey string
+	// Limits are the quotas and rate limits. Only samples made from release 5 on have them.
+	Limits   string `json:",omitempty"`
+	Revision int64  `json:",omitempty"`
 	// Hash is that of the whole state at Index.
 	Index uint64
 	Hash  uint32
 }
 
-// A releaseSample is the directory into which an archive was unpacked.
+// A releaseSample is the directory into which a zip file was unpacked.
 type releaseSample string
 
 func (r releaseSample) voter(i int) string { return filepath.Join(string(r), fmt.Sprint("voter-", i)) }
 func (r releaseSample) backup() string     { return filepath.Join(string(r), "backup.db") }
+func (r releaseSample) archive() string    { return filepath.Join(string(r), "archive") }
 func (r releaseSample) testimony() string  { return filepath.Join(string(r), "testimony.json") }
 
-func forEachRelease(t *testing.T, test func(t *testing.T, r releaseSample, want testimony)) {
-	for _, name := range releases {
+func forEachOf(t *testing.T, names []string, test func(t *testing.T, r releaseSample, want testimony)) {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := releaseSample(t.TempDir())
@@ -64,16 +73,37 @@ func (want testimony) holdsFor(t *testing.T, s store) {
 	}
 }
 
+// holdsAt is holdsFor with what only a running server can show.
+func (want testimony) holdsAt(t *testing.T, s *server) {
+	t.Helper()
+	want.holdsFor(t, s)
+	if want.Limits == "" {
+		return
+	}
+	if diff := cmp.Diff(want.Limits, s.limits(clustertest.Binary(t))); diff != "" {
+		t.Errorf("(-the release +this build):\n%s", diff)
+	}
+}
+
+// operate runs one of a build's commands as root.
+func (s *server) operate(build string, args ...string) string {
+	return run(s.t, build, append(args, "--endpoints", s.ClientURL, "--user=root:root's")...)
+}
+
+func (s *server) limits(build string) string {
+	return s.operate(build, "quota", "list") + s.operate(build, "rate", "list")
+}
+
 // Promises: upgrade-3.
 func TestEachReleasesBackupRestores(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, r releaseSample, want testimony) {
+	forEachOf(t, releases, func(t *testing.T, r releaseSample, want testimony) {
 		want.holdsFor(t, restore(t, r.backup(), Options{}))
 	})
 }
 
 // Promises: upgrade-3.
 func TestEachReleasesLogAppliesAsItDid(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, r releaseSample, want testimony) {
+	forEachOf(t, releases, func(t *testing.T, r releaseSample, want testimony) {
 		for i := range releaseVoters - 1 {
 			dir, err := datadir.Open(r.voter(i))
 			check(t, err)
@@ -103,7 +133,7 @@ func TestEachReleasesLogAppliesAsItDid(t *testing.T) {
 //
 // Promises: upgrade-3.
 func TestEachReleasesVotersServeTogether(t *testing.T) {
-	forEachRelease(t, func(t *testing.T, r releaseSample, want testimony) {
+	forEachOf(t, releases, func(t *testing.T, r releaseSample, want testimony) {
 		c := clustertest.New(t, cluster.Options{Size: releaseVoters})
 		for i, n := range c.Nodes() {
 			check(t, os.CopyFS(n.DataDir, os.DirFS(r.voter(i))))
@@ -114,7 +144,23 @@ func TestEachReleasesVotersServeTogether(t *testing.T) {
 		check(t, c.StartAll())
 		for _, n := range c.Nodes() {
 			check(t, n.WaitHealthy(ctx))
-			want.holdsFor(t, (&server{n, t, ctx}).login())
+			want.holdsAt(t, (&server{n, t, ctx}).login())
 		}
+	})
+}
+
+// Promises: upgrade-3.
+func TestEachReleasesArchiveRestores(t *testing.T) {
+	forEachOf(t, archives, func(t *testing.T, r releaseSample, want testimony) {
+		c := clustertest.New(t, cluster.Options{Size: 1})
+		n := c.Node(0)
+		// A copy may lack its newest files, so its restore must name a point.
+		run(t, clustertest.Binary(t), "snapshot", "restore", r.archive(), "--keep-revision", fmt.Sprint("--until=", want.Revision),
+			"--name", n.Name, "--data-dir", n.DataDir)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		check(t, c.StartAll())
+		check(t, n.WaitHealthy(ctx))
+		want.holdsAt(t, (&server{n, t, ctx}).login())
 	})
 }
