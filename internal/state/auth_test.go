@@ -130,7 +130,8 @@ func TestPermissions(t *testing.T) {
 	expect(Credential{CommonName: "stranger"}, allowed[:7], rpctypes.ErrGRPCPermissionDenied)
 	same(t, "hash after refusals", n.hash(), before)
 	// The file records even a refused change of members, so this one changes the hash.
-	wantError(t, n.applyCommand(ChangeMembers(alice, MemberChange{Kind: MemberAdd, Member: Member{ID: 2}}), true).Err, rpctypes.ErrGRPCPermissionDenied)
+	addition := ChangeMembers(alice, MemberChange{Kind: MemberAdd, Member: Member{ID: 2}})
+	wantError(t, n.applyCommand(addition, true).Err, rpctypes.ErrGRPCPermissionDenied)
 
 	v := n.Pin()
 	defer v.Release()

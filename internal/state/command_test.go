@@ -64,7 +64,8 @@ func FuzzCommand(f *testing.F) {
 	for _, cmd := range []Command{
 		n.command(Server, guarded), n.command(n.login("alice"), putLeased("b", 1)), n.command(Credential{CommonName: "alice"}, del("a", "b")),
 		n.command(Server, &pb.AuthRoleGrantPermissionRequest{Name: "alice", Perm: readWrite("x", "y")}),
-		oldRenewal([]int64{1, 2}), Expire([]LeaseStamp{{1, 10}}), ChangeMembers(Server, MemberChange{MemberAdd, 1, Member{ID: 2}}),
+		oldRenewal([]int64{1, 2}), Expire([]LeaseStamp{{1, 10}}),
+		ChangeMembers(Server, MemberChange{MemberAdd, 1, Member{ID: 2}}),
 	} {
 		f.Add([]byte(cmd))
 	}

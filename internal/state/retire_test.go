@@ -48,7 +48,8 @@ func (n *node) retireSecret(between func()) (steps int) {
 func withCrowd(n *node) *node {
 	b := n.Begin()
 	for i := range 2500 {
-		_, _, err := auth.Apply(b, &pb.AuthUserAddRequest{Name: fmt.Sprint("machine-", i), HashedPassword: cheapHash}, auth.Command{})
+		addition := &pb.AuthUserAddRequest{Name: fmt.Sprint("machine-", i), HashedPassword: cheapHash}
+		_, _, err := auth.Apply(b, addition, auth.Command{})
 		n.check(err)
 	}
 	b.Publish()
@@ -83,7 +84,8 @@ func TestRetiringASecretDeletesItAndEndsNoToken(t *testing.T) {
 	})
 	same(t, "steps", steps, 3)
 	same(t, "the old secret is in a backup", n.backupHolds(old), false)
-	same(t, "a login knows an earlier token", n.beginLogin("alice", password, credentials[0].Token).Held, credentials[0].Token)
+	earlier := credentials[0].Token
+	same(t, "the token that a login knows", n.beginLogin("alice", password, earlier).Held, earlier)
 
 	before := n.secret()
 	n.check(n.applyCommand(RetireSecret(), true).Err)

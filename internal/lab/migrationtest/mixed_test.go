@@ -12,7 +12,8 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// followMixed starts three voters on the last release, each with its own way to etcd. It upgrades the first few, and has the very first lead.
+// followMixed starts three voters on the last release, each with its own way to etcd.
+// It upgrades the first few, and has the very first lead.
 func (m *move) followMixed(upgraded int, flags ...string) (links []*link) {
 	old := clustertest.FifthRelease(m.t)
 	links, builds := []*link{m.newLink(), m.newLink(), m.newLink()}, []string{old, old, old}

@@ -3,14 +3,16 @@
 package scenarios
 
 import (
-pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// Before version 4, a long entry applied whole. If it became a job here, the put after it would be refused, and so lost.
+// Before version 4, a long entry applied whole. If it became a job here, the put after it would be refused,
+// and so lost.
 // From version 4 it is a job, which the stop may leave unfinished.
 //
 // Promises: upgrade-3.

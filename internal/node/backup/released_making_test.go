@@ -82,12 +82,13 @@ func TestMakingAnArchivesSample(t *testing.T) {
 		t.Skip("only with -record and the name of an archive")
 	}
 	r, written := releaseSample(t.TempDir()), filepath.Join(t.TempDir(), "archive")
-	c := clustertest.Start(t, cluster.Options{Size: 1, Command: []string{build, "serve"}, NodeFlags: func(index int) []string {
+	flags := func(index int) []string {
 		if index == 0 {
 			return voterFlags
 		}
 		return []string{"--archive", written}
-	}})
+	}
+	c := clustertest.Start(t, cluster.Options{Size: 1, Command: []string{build, "serve"}, NodeFlags: flags})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	reader, err := c.AddReadReplica()

@@ -155,8 +155,8 @@ func TestEachReleasesArchiveRestores(t *testing.T) {
 		c := clustertest.New(t, cluster.Options{Size: 1})
 		n := c.Node(0)
 		// A copy may lack its newest files, so its restore must name a point.
-		run(t, clustertest.Binary(t), "snapshot", "restore", r.archive(), "--keep-revision", fmt.Sprint("--until=", want.Revision),
-			"--name", n.Name, "--data-dir", n.DataDir)
+		run(t, clustertest.Binary(t), "snapshot", "restore", r.archive(),
+			"--keep-revision", fmt.Sprint("--until=", want.Revision), "--name", n.Name, "--data-dir", n.DataDir)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		check(t, c.StartAll())

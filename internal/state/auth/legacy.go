@@ -29,7 +29,8 @@ func BeginClaimGrace(b *backend.Batch) error {
 	cluster, clusterErr := schema.ClusterID(b)
 	clock, clockErr := loadTokenClock(b)
 	if a.enabled {
-		b.Put(schema.MetaBucket, claimGraceKey, append(appendMillis(schema.AppendInt(nil, int64(cluster)), clock.now), a.secret...))
+		grace := appendMillis(schema.AppendInt(nil, int64(cluster)), clock.now)
+		b.Put(schema.MetaBucket, claimGraceKey, append(grace, a.secret...))
 	}
 	return cmp.Or(authErr, clusterErr, clockErr)
 }
@@ -41,7 +42,8 @@ func loadClaimGrace(r backend.Reader) (*claimGrace, error) {
 	}
 	d := schema.Decoder{Rest: stored}
 	g := &claimGrace{cluster: d.Uint(), began: takeMillis(&d)}
-	if g.secret = d.Rest; d.Bad {
+	g.secret = d.Rest
+	if d.Bad {
 		return nil, schema.Damaged("malformed grace for claims")
 	}
 	return g, nil

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// A session's token is "2.INDEX.RANDOM.CLAIM". RANDOM may end in a proof and a signature: see [ProofBy] and signatureMark.
+	// A session's token is "2.INDEX.RANDOM.CLAIM". RANDOM may end in a proof and a signature: see [ProofBy] and
+	// signatureMark.
 	sessionPrefix = "2."
 	randomBytes   = 26 // of [rand.Text]
 

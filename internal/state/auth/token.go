@@ -82,7 +82,8 @@ func signClaim(secret []byte, u *user, expiry string) string {
 
 // sealBy digests all that ends a user's tokens when it changes.
 func sealBy(secret []byte, u *user) string {
-	sum := sha256.Sum256(schema.AppendInt(schema.AppendBytes(schema.AppendBytes(nil, secret), u.Password), int64(u.passwordSet)))
+	fields := schema.AppendBytes(schema.AppendBytes(nil, secret), u.Password)
+	sum := sha256.Sum256(schema.AppendInt(fields, int64(u.passwordSet)))
 	return string(sum[:])
 }
 
