@@ -134,8 +134,20 @@ const dropClaim = "stop it, and accept the founders again with --give-up NAME"
 func (s situation) absentVoters() []state.Member {
 	absent := slices.DeleteFunc(slices.Clone(s.disk.Regions.Primary.Replicas), func(m state.Member) bool { return s.founders()[m.Name] != nil })
 	for i := range absent {
-		id := s.newCluster/2 + uint64(i) + 1
+		id := firstVacantID(s.newCluster) + uint64(i)
 		absent[i].ID, absent[i].Claim = id, id
 	}
 	return absent
+}
+
+// mostVacantIDs is more than the voters of any region.
+const mostVacantIDs = 32
+
+func firstVacantID(cluster uint64) uint64 { return cluster/2 + 1 }
+
+// Vacant reports whether a voter's ID is one that a forced promotion made up for a replica that took no part.
+// No disk ever holds such an ID: the replica gets another when it joins.
+func Vacant(cluster, member uint64) bool {
+	first := firstVacantID(cluster)
+	return member >= first && member < first+mostVacantIDs
 }

@@ -278,7 +278,7 @@ func (m model) recover(w world, leader int) world {
 	r := Recovery{}
 	for id, heard := range w.reports {
 		if heard.term != 0 {
-			r.Hear(uint64(id), Report{uint64(heard.term), uint64(heard.last), Proven})
+			r.Hear(uint64(id), Report{Term: uint64(heard.term), Last: uint64(heard.last), Voice: Proven})
 		}
 	}
 	term := uint64(w.voters[leader].term)

@@ -51,6 +51,10 @@ type report struct {
 	// PriorityWaived is set while its priority is not to bring it the lead.
 	PriorityWaived bool
 	Unheard        health.VoterSet
+	// WaitsForAll is set by every build after release 5, which goes on with four unproven voters of five.
+	WaitsForAll bool
+	// Changing is as in [proof.Report].
+	Changing bool
 }
 
 func (r report) frame() []byte {
@@ -82,6 +86,7 @@ func (rp *reporter) report() report {
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
 		PriorityWaived: n.Succession.priorityWaived.Load(), Unheard: rp.unheard(),
+		WaitsForAll: true, Changing: n.changes.unapplied(status),
 	}
 }
 
@@ -113,6 +118,9 @@ func (rp *reporter) announce() {
 
 func (rp *reporter) hear(from uint64, r report) {
 	n := rp.node
+	if !r.WaitsForAll && !r.TimedWait {
+		r.Waiver = 0 // release 5 gives one with no operator, if the absent voters' disks are empty
+	}
 	n.peers.record(from, r)
 	address, _ := n.links.address(from)
 	address.Member = from

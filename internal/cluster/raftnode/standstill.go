@@ -18,8 +18,7 @@ import (
 )
 
 // standstill notices a majority that runs but may elect nobody, since too few of its
-// disks are proven. It says why, and ends the wait on an operator's word, after
-// UnprovenWait, or when nobody is left to wait for.
+// disks are proven. It says why, and ends the wait on an operator's word or after UnprovenWait.
 type standstill struct {
 	node *Node
 	// reason is set once the wait has lasted an election timeout.
@@ -30,7 +29,7 @@ type standstill struct {
 	newest join.Roster
 }
 
-// A waiver lets any majority elect one leader. It is the term after the latest in the waiting voters' logs, or zero for none.
+// A waiver lets the voters that take part elect one leader, if they are a majority. It is the term after the latest in the waiting voters' logs, or zero for none.
 // A leader first appends an entry of its own term, so each log that it reaches shows the waiver to be spent.
 type waiver uint64
 
@@ -131,8 +130,6 @@ func (s *standstill) attend(ctx context.Context) {
 			waive("an operator ran `swapline resume`")
 		case n.UnprovenWait > 0 && waited > n.UnprovenWait:
 			waive("--unproven-wait has passed")
-		case n.joiner.AllEmptied(ctx, voters[proof.Absent]): // every disk that is left takes part
-			waive("they have lost their disks")
 		case waited > n.ElectionTimeout:
 			reason := s.explain(voters)
 			if s.reason.Store(&reason); time.Since(logged) > standstillReminder {
@@ -159,7 +156,8 @@ func (s *standstill) voters() (voters map[proof.Voice][]state.Member) {
 		}
 		voters = map[proof.Voice][]state.Member{}
 		for _, m := range n.members {
-			if !m.Learner || proof.Suffices(n.voters, voice) { // it may then have been promoted
+			mayVote := !m.Learner || proof.Suffices(n.voters, n.excusingVacant(voice)) // it may then have been promoted
+			if mayVote && !n.vacant(m.ID) {
 				voters[voice(m.ID)] = append(voters[voice(m.ID)], m)
 			}
 		}
@@ -198,8 +196,10 @@ func (s *standstill) explain(voters map[proof.Voice][]state.Member) error {
 		}
 		return names
 	}
-	reason := fmt.Errorf("waits for one of the voters %q, since nothing proves that the disks of %q were not reverted while they were down. "+
-		"Start an absent voter or, if no disk was reverted, run `swapline resume --data-dir DIR` on the machine of %q",
+	reason := fmt.Errorf("waits for the voters %q, "+
+		"since nothing proves that the disks of %q were not reverted while they were down. "+
+		"Start the absent voters on their own disks: an empty disk does not count. "+
+		"Or, if no running voter's disk was reverted, run `swapline resume --data-dir DIR` on the machine of %q",
 		names(proof.Absent), names(proof.Unproven), s.node.Name)
 	var stuck []string
 	heard := s.heard()

@@ -36,12 +36,13 @@ func (t *trace) leave() {
 
 // known reports whether each majority of these voters has one that knows of this run.
 func (t *trace) known(voters []uint64) bool {
-	return t.waived || proof.Suffices(voters, func(id uint64) proof.Voice {
+	voice := func(id uint64) proof.Voice {
 		if t.told[id] || id == t.node.id {
 			return voiceOf(id == t.node.id)
 		}
 		return proof.Absent
-	})
+	}
+	return t.waived || proof.Suffices(voters, t.node.excusingVacant(voice))
 }
 
 // spread calls each peer that is not being called already, once the counter is synced.

@@ -157,18 +157,9 @@ func (r *run) countStreams(ctx context.Context) error {
 	return nil
 }
 
-// cutPower kills every replica at once, and starts them with cold files. Of five voters
-// or more, the leader stays down until the others give linearizable answers.
+// cutPower kills every replica at once, and starts them with cold files. No disk is then proven, so all must return.
 func (r *run) cutPower(ctx context.Context) error {
 	nodes := r.bed.Cluster.Nodes()
-	first := nodes
-	if r.Replicas >= fullSet {
-		leader, err := r.bed.Leader(ctx)
-		if err != nil {
-			return err
-		}
-		first = r.bed.Cluster.Others(leader.Node)
-	}
 	if err := r.excuse(ctx, r.bed.Replicas); err != nil {
 		return err
 	}
@@ -186,13 +177,10 @@ func (r *run) cutPower(ctx context.Context) error {
 	r.enter(CatchingUp)
 	limited, cancel := context.WithTimeout(ctx, r.CatchUp)
 	defer cancel()
-	if err := startAndAwait(limited, first); err != nil {
-		return err
-	}
-	r.result.Timeline.Serving = r.now()
 	if err := startAndAwait(limited, nodes); err != nil {
 		return err
 	}
+	r.result.Timeline.Serving = r.now()
 	r.result.Timeline.CaughtUp = r.now()
 	return nil
 }

@@ -147,23 +147,45 @@ func TestRevertedVoterDoesNotHelpALeaderThatItHasReplaced(t *testing.T) {
 	s.expect("saved", "under the next leader", s.Nodes()...)
 }
 
-// Promises: write-4.
-func TestFourOfFiveResumeAloneAfterARebootAndThenAnyThree(t *testing.T) {
-	s := start(t, 5)
-	s.put(s.Node(0), "saved", "before the reboot")
-	s.reboot()
-	four := s.Nodes()[:4]
-	s.run(four...)
-	s.put(four[0], "later", "so that each has synced since it caught up")
-	for _, n := range four {
+// awaitCounters waits until each node is proven, and would be after a restart too.
+func (s *stage) awaitCounters(nodes ...*node) {
+	s.t.Helper()
+	for _, n := range nodes {
 		s.eventually(n.Name+" keeps a counter", func() error {
-			if kept, err := filepath.Glob(cluster.RuntimeDir(n.DataDir) + "/*/*.counter"); len(kept) == 0 {
+			kept, err := filepath.Glob(cluster.RuntimeDir(n.DataDir) + "/*/*.counter")
+			if len(kept) == 0 {
 				return errors.Join(err, os.ErrNotExist)
 			}
 			return nil
 		})
 	}
+}
+
+// Promises: write-4.
+func TestAllFiveResumeAloneAfterARebootAndThenAnyThree(t *testing.T) {
+	s := start(t, 5)
+	s.put(s.Node(0), "saved", "before the reboot")
+	s.reboot()
+	s.run(s.Nodes()...)
+	s.expect("saved", "before the reboot", s.Nodes()...)
+	s.awaitCounters(s.Nodes()...)
+	s.KillAll()
+	three := s.Nodes()[2:]
+	s.run(three...)
+	s.expect("saved", "before the reboot", three...)
+}
+
+// Promises: reboot-3, reboot-4.
+func TestFourOfFiveWaitAfterARebootUntilAnOperatorResumes(t *testing.T) {
+	s := start(t, 5)
+	s.put(s.Node(0), "saved", "before the reboot")
+	s.reboot()
+	four := s.Nodes()[:4]
+	s.run(four...)
+	s.awaitPage(four[0], "/readyz", fmt.Sprintf("waits for the voters [%q]", s.Node(4).Name))
+	s.resume(four[0])
 	s.expect("saved", "before the reboot", four...)
+	s.awaitCounters(four...)
 	s.KillAll()
 	s.run(four[1:]...)
 	s.expect("saved", "before the reboot", four[1:]...)
@@ -221,12 +243,15 @@ func TestTimedWaitEndsByItself(t *testing.T) {
 	}
 }
 
-// Promises: reboot-3.
-func TestNobodyWaitsForAVoterThatIsBackWithoutItsDisk(t *testing.T) {
+// Promises: reboot-3, reboot-4.
+func TestVoterThatIsBackWithoutItsDiskRejoinsOnceAnOperatorResumes(t *testing.T) {
 	s := start(t, 3)
 	s.put(s.Node(0), "saved", "before the reboot")
 	s.reboot()
 	s.must(s.Node(0).Wipe())
 	s.run(s.Nodes()...)
+	s.awaitPage(s.Node(1), "/readyz", "an empty disk does not count")
+	s.resume(s.Node(1))
 	s.expect("saved", "before the reboot", s.Nodes()...)
+	s.whole(s.Node(0))
 }

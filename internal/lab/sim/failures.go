@@ -205,21 +205,14 @@ func (w *world) dialAll() *grpc.ClientConn {
 	return w.dialTarget("all:///", grpc.WithResolvers(endpoints), grpc.WithDefaultServiceConfig(`{"loadBalancingPolicy":"round_robin"}`))
 }
 
-// startCold cuts every machine's power. Four voters of five must then serve unaided, with all that was saved.
+// startCold cuts every machine's power. Once all are back, they must serve unaided, with all that was saved.
 func (s scene) startCold() {
-	saved, first, late := s.write(s.victim), s.machines, s.others[:0]
-	if s.Voters >= 5 {
-		late = s.others[:1]
-		first = except(first, late...)
-	}
-	s.away(late, func() {
-		s.away(first, func() {
-			s.reboot(s.machines...)
-			s.pause(time.Second)
-			s.must(s.episode.Start(s.nodes(first...)...))
-		})
-		s.writeWithin(10*time.Second, s.victim)
-		s.read(saved, first...)
-		s.must(s.episode.Start(s.nodes(late...)...))
+	saved := s.write(s.victim)
+	s.away(s.machines, func() {
+		s.reboot(s.machines...)
+		s.pause(time.Second)
+		s.must(s.episode.Start(s.nodes(s.machines...)...))
 	})
+	s.writeWithin(10*time.Second, s.victim)
+	s.read(saved, s.machines...)
 }

@@ -227,16 +227,17 @@ func TestPromotionDoesNotCountUncommittedEntriesAsKept(t *testing.T) {
 	})
 }
 
-func TestReplicaThatMissedAPromotionEndsTheWaitAfterAReboot(t *testing.T) {
+func TestNobodyWaitsAfterARebootForAReplicaThatMissedAPromotion(t *testing.T) {
 	playStory(t, 3, func(o operator) {
 		r := o.startRegions()
 		last, west := r.stagger(), r.standby.machines
 		r.crash(west[2])
 		r.force(r.standby, west[:2])
 		saved := r.requireTakeover(west[1], last[0], last[0].revision)
-		r.reboot(west[1])
-		r.start(west[1])
-		r.until(west[1], "wait for the absent voter", west[1].asksForResume)
+		r.reboot(west[:2]...)
+		r.start(west[:2]...)
+		r.read(saved, west[:2]...)
+		r.awaitProven(west[:2]...)
 		r.start(west[2])
 		r.read(saved, west...)
 	})
