@@ -87,6 +87,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
             - name: STORE_ID
               valueFrom: {configMapKeyRef: {name: swapline, key: store-id}}
+            - {name: RUNTIME_DIRECTORY, value: /run/swapline}
             - {name: DOMAIN, value: "swapline-peers.$(NAMESPACE).svc"}
           args:
             - serve
@@ -128,13 +129,18 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/swapline}
             - {name: counter, mountPath: /var/lib/counter}
+            - {name: runtime, mountPath: /run/swapline}
+      volumes:
+        # A counter here proves the disk when the container restarts.
+        - name: runtime
+          emptyDir: {medium: Memory, sizeLimit: 4Mi}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 32Gi}
-    # The counter exposes a data volume that was reverted. Keep this one out of snapshots and restores.
+    # A counter here exposes a data volume that was reverted. Keep this one out of snapshots and restores.
     - metadata: {name: counter}
       spec:
         accessModes: [ReadWriteOnce]

@@ -2,7 +2,7 @@
 # Check changes with: swapline serve --config-file swapline.yaml --check
 name: default
 data-dir: /var/lib/swapline
-# The unit's runtime directory holds a counter that exposes a reverted volume. To keep it through a reboot, name
+# A counter on the root disk exposes a data volume that was reverted. If the data is on that disk too, name
 # a directory on a device that is never reverted with the data, and add that to the unit's ReadWritePaths.
 # counter-dir: /mnt/second/swapline
 listen-client-urls: http://localhost:2379

@@ -120,7 +120,7 @@ func (a *Account) problems(s Status) (problems []string) {
 		problems = append(problems, "is draining or stopping")
 	}
 	if a.Self.Node != nil && a.Self.Node.NoCounter() {
-		problems = append(problems, "keeps no counter off its data volume, so each restart counts as a reboot: set --counter-dir")
+		problems = append(problems, "keeps no counter in memory, so each restart counts as a reboot: set RUNTIME_DIRECTORY")
 	}
 	if a.Self.Store.Dir.Doubted().Exists() {
 		problems = append(problems, "has set its disk aside, and is waiting to rejoin")

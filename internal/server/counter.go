@@ -19,16 +19,17 @@ func (s Server) openCounter() (_ proof.Counter, done func(), _ error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("--counter-dir: %w", err)
 	}
+	s.Logger.Info("keeping the counter off the data's volume", "in", counter.Dirs())
 	id, _ := datadir.LiveIn(s.Settings.DataDir).Identity() // a new disk has none
 	counter.NoteVolume(s.Settings.Name, s.Settings.DataDir, id.Cluster == 0 && id.Seed == nil)
 	ctx, stop := context.WithCancel(context.Background())
 	var tending sync.WaitGroup
-	tending.Go(func() { counter.Tend(ctx) })
+	tending.Go(func() { counter.Tend(ctx, s.Logger) })
 	return counter, func() {
 		stop()
 		tending.Wait()
 		if err := counter.Close(); err != nil {
-			s.Logger.Warn("cannot sync the counter, so it may prove nothing after a reboot", "error", err)
+			s.Logger.Warn("cannot sync the counter, so a revert may go unnoticed after a reboot", "error", err)
 		}
 	}, nil
 }

@@ -52,7 +52,9 @@ func (n *Node) StartWith(flags, env []string) error {
 	if options.WholeFiles {
 		options.Env = slices.Concat([]string{"SWAPLINE_WHOLE_FILES=true"}, options.Env)
 	}
-	env = slices.Concat(os.Environ(), []string{"RUNTIME_DIRECTORY=" + RuntimeDir(n.DataDir)}, options.Env, forNode(options.NodeEnv, n), env)
+	// A state directory beside the data gets no lasting counter, and keeps one off this machine's root disk.
+	counters := []string{"RUNTIME_DIRECTORY=" + RuntimeDir(n.DataDir), "STATE_DIRECTORY=" + n.DataDir + ".state"}
+	env = slices.Concat(os.Environ(), counters, options.Env, forNode(options.NodeEnv, n), env)
 	if options.SmallTree && !n.ReadReplica {
 		env = append(env, "SWAPLINE_FAN_OUT=4") // not a flag, which other servers would refuse
 	}

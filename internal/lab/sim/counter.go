@@ -7,13 +7,13 @@ import (
 	"github.com/swapline/swapline/internal/cluster/proof"
 )
 
-// A CounterPlace is where voters keep the counters that prove their disks.
+// A CounterPlace is where voters keep the counters that prove or expose their disks.
 type CounterPlace string
 
 // The places.
 const (
 	RuntimeDirectory CounterPlace = "runtime" // which a reboot empties
-	SecondDevice     CounterPlace = "device"  // on which a reboot may lose the last writes
+	SecondDevice     CounterPlace = "device"  // which adds a lasting copy that may miss the last writes
 	Nowhere          CounterPlace = "nowhere"
 )
 
@@ -89,18 +89,18 @@ func (c counterOf) Write(key proof.Key, value uint64) error {
 	return nil
 }
 
-func (c counterOf) Erase(key proof.Key) {
+func (c counterOf) Distrust(key proof.Key) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.process.alive() {
+	reading, exists := c.latest[key]
+	switch {
+	case !exists || !c.process.alive():
+	case c.place == SecondDevice:
+		c.latest[key] = proof.Reading{Value: reading.Value}
+	default:
 		delete(c.latest, key)
 	}
 }
-
-// Guard has nothing to do, as every simulated process keeps its counter.
-func (counterOf) Guard(proof.Key, bool) {}
-
-func (counterOf) Guarded(proof.Key) bool { return true }
 
 // FormerVolume finds none, as a simulated machine has one volume.
 func (counterOf) FormerVolume() string { return "" }

@@ -1,10 +1,13 @@
 package counterfile
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,26 +60,77 @@ func TestCounterInTheRuntimeDirectoryIsExactForOneBoot(t *testing.T) {
 	}
 	must(t, c.Close())
 	expect(t, open(t, m.rebooted(), ""), proof.Reading{Value: 7})
-	c.Erase(key)
+	c.Distrust(key)
 	expect(t, c, proof.Reading{})
 }
 
-func TestCounterOnASecondDeviceOutlastsACleanRebootOnly(t *testing.T) {
-	first, dir := machine{}, t.TempDir()
-	c := open(t, first, dir)
+// Its volume may have been restored together with the data's, in the same boot.
+func TestCounterOnASecondDeviceExposesButNeverProves(t *testing.T) {
+	m, dir := machine{boot: bootID{1}, runtimeDir: t.TempDir()}, t.TempDir()
+	c := open(t, m, dir)
 	must(t, c.Write(key, 7))
 	must(t, c.Close())
+	expect(t, open(t, m, dir), proof.Reading{Value: 7, Exact: true})
 
-	second := first.rebooted()
-	c = open(t, second, dir)
-	expect(t, c, proof.Reading{Value: 7, Exact: true})
-	must(t, c.Write(key, 7))
-
-	third := second.rebooted() // by a power cut
-	c = open(t, third, dir)
+	m.runtimeDir = t.TempDir() // as in a new pod
+	c = open(t, m, dir)
 	expect(t, c, proof.Reading{Value: 7})
-	must(t, c.Close()) // a run that was never proven seals nothing
-	expect(t, open(t, third.rebooted(), dir), proof.Reading{Value: 7})
+	c.Distrust(key)
+	expect(t, open(t, m.rebooted(), dir), proof.Reading{Value: 7})
+}
+
+// That release reads only this directory, and takes a counter of the same boot for a proof.
+func TestRelease5FindsItsBootOnASecondDeviceOnlyWhileTheDiskIsProven(t *testing.T) {
+	m, dir := machine{boot: bootID{1}, runtimeDir: t.TempDir()}, t.TempDir()
+	c := open(t, m, dir)
+	must(t, c.Write(key, 7))
+	if got, _ := readRecordIn(ownDir(dir), key); got != (record{value: 7, boot: m.boot}) {
+		t.Errorf("while the disk is proven, the file has %+v", got)
+	}
+	c.Distrust(key)
+	if got, _ := readRecordIn(ownDir(dir), key); got != (record{value: 7}) {
+		t.Errorf("while it is not, the file has %+v", got)
+	}
+}
+
+// tend runs Tend until the function that it returns is called.
+func tend(t testing.TB, c *Counter) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var tending sync.WaitGroup
+	tending.Go(func() { c.Tend(ctx, slog.New(slog.DiscardHandler)) })
+	return func() {
+		cancel()
+		tending.Wait()
+	}
+}
+
+func TestCounterOnTheRootDiskOutlastsARebootByDefault(t *testing.T) {
+	unusable, order := filepath.Join(t.TempDir(), "missing"), proof.Key{Member: 9}
+	m := machine{runtimeDir: t.TempDir(), lasting: []string{unusable, t.TempDir()}}
+	c := open(t, m, "")
+	stop := tend(t, c)
+	must(t, c.Write(order, 1))
+	for value := range uint64(8) {
+		must(t, c.Write(key, value))
+	}
+	stop()
+	expect(t, open(t, m, ""), proof.Reading{Value: 7, Exact: true})
+
+	m.runtimeDir = t.TempDir()
+	c = open(t, m.rebooted(), "")
+	c.Distrust(key)
+	expect(t, c, proof.Reading{Value: 7})
+	if !c.Read(order).Exposes(0) {
+		t.Error("the key that was written first is lost")
+	}
+}
+
+func TestRootDiskThatHasTheDataGetsNoCounter(t *testing.T) {
+	dir := t.TempDir()
+	m := machine{lasting: []string{dir}}
+	if m.rootCopy(filepath.Join(dir, "data", "log")) != nil {
+		t.Error("it gets one")
+	}
 }
 
 func TestDamagedCounterProvesNothing(t *testing.T) {
@@ -177,9 +231,16 @@ func TestOnlyTheOldestUnusedCountersAreSwept(t *testing.T) {
 }
 
 func BenchmarkWrite(b *testing.B) {
-	c := open(b, machine{runtimeDir: b.TempDir()}, "")
-	for value := uint64(0); b.Loop(); value++ {
-		must(b, c.Write(key, value))
+	for name, lasting := range map[string][]string{"runtime": nil, "runtime and root disk": {b.TempDir()}} {
+		b.Run(name, func(b *testing.B) {
+			c := open(b, machine{runtimeDir: b.TempDir(), lasting: lasting}, "")
+			defer tend(b, c)()
+			for value := uint64(0); b.Loop(); value++ {
+				if err := c.Write(key, value); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
 

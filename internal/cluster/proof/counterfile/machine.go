@@ -10,8 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // machine is what the choice of places depends on.
@@ -23,6 +21,8 @@ type machine struct {
 	runtimeDir string
 	// shared are the directories that any machine may have. The first group with a usable one is taken.
 	shared [][]string
+	// lasting are directories on the root disk that outlast a reboot. The first usable one is taken.
+	lasting []string
 }
 
 func thisMachine() machine {
@@ -30,6 +30,11 @@ func thisMachine() machine {
 	// container's restart empties the first, and that of a service with a private /tmp the second.
 	m := machine{shared: [][]string{{"/run"}, {"/dev/shm", "/tmp"}}}
 	m.runtimeDir, _, _ = strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	// Only root can use the first. A service has neither for long, but may be given a directory for its state.
+	m.lasting = []string{"/var/lib", "/var/tmp"}
+	if given := filepath.SplitList(os.Getenv("STATE_DIRECTORY")); len(given) > 0 {
+		m.lasting = given[len(given)-1:] // the first usually has the data
+	}
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err == nil && copy(m.boot[:], boot) < len(m.boot) {
 		err = errors.New("the kernel gives no boot ID")
@@ -38,8 +43,8 @@ func thisMachine() machine {
 	return m
 }
 
-// defaultPlaces returns the best places that last for this boot, or why there are none.
-func (m machine) defaultPlaces(logDir string) ([]*place, error) {
+// runtimePlaces returns the best places that last for this boot, or why there are none.
+func (m machine) runtimePlaces(logDir string) ([]*place, error) {
 	if m.noBoot != nil {
 		return nil, m.noBoot
 	}
@@ -65,9 +70,26 @@ func (m machine) defaultPlaces(logDir string) ([]*place, error) {
 	return nil, errors.New(strings.Join(reasons, "; "))
 }
 
-// dirs returns every directory that defaultPlaces may choose, the best first.
-func (m machine) dirs() (dirs []string) {
-	for _, parent := range slices.Concat([]string{m.runtimeDir}, slices.Concat(m.shared...)) {
+// rootCopy returns the best place that outlasts a reboot, or nil if there is none off the volume of logDir.
+func (m machine) rootCopy(logDir string) *rootCopy {
+	for _, dir := range m.rootDirs() {
+		if !sameVolume(dir, logDir) && claim(dir) == nil {
+			return newRootCopy(dir)
+		}
+	}
+	return nil
+}
+
+// runtimeDirs returns every directory that runtimePlaces may choose.
+func (m machine) runtimeDirs() []string {
+	return ownDirs(slices.Concat([]string{m.runtimeDir}, slices.Concat(m.shared...)))
+}
+
+// rootDirs returns every directory that rootCopy may choose, the best first.
+func (m machine) rootDirs() []string { return ownDirs(m.lasting) }
+
+func ownDirs(parents []string) (dirs []string) {
+	for _, parent := range parents {
 		if parent != "" {
 			dirs = append(dirs, ownDir(parent))
 		}
@@ -123,7 +145,8 @@ func sweep(dir, spared string) {
 	}
 	var files []fs.FileInfo
 	for _, e := range entries {
-		if info, err := e.Info(); err == nil && slices.Contains([]string{suffix, volumeSuffix, datadir.TripwireSuffix}, filepath.Ext(e.Name())) {
+		info, err := e.Info()
+		if err == nil && slices.Contains([]string{suffix, volumeSuffix}, filepath.Ext(e.Name())) {
 			files = append(files, info)
 		}
 	}

@@ -14,31 +14,35 @@ const suffix = ".counter"
 // place is a directory of counters, and the one file in it that this process writes.
 type place struct {
 	dir string
-	// lasting is set on a second device, where a sealed counter outlasts the boot.
+	// lasting is set on a second device. That may be restored with the data's, so its counters prove nothing.
 	lasting bool
 
 	file *mappedFile
 	err  error // why there is no file
 }
 
-func (p *place) path(key proof.Key) string { return filepath.Join(p.dir, fileName(key, suffix)) }
+func (p *place) path(key proof.Key) string { return counterPath(p.dir, key) }
 
-func fileName(key proof.Key, suffix string) string {
-	return fmt.Sprintf("%x-%x%s", key.Cluster, key.Member, suffix)
+func counterPath(dir string, key proof.Key) string {
+	return filepath.Join(dir, fmt.Sprintf("%x-%x%s", key.Cluster, key.Member, suffix))
 }
 
-// read opens the file for writing too, since one that cannot be written has missed writes.
 func (p *place) read(key proof.Key, boot bootID) proof.Reading {
-	if claim(p.dir) != nil {
-		return proof.Reading{}
+	r, ok := readRecordIn(p.dir, key)
+	return proof.Reading{Value: r.value, Exact: ok && !p.lasting && r.boot == boot, Note: r.note}
+}
+
+// readRecordIn opens the file for writing too, since one that cannot be written has missed writes.
+func readRecordIn(dir string, key proof.Key) (_ record, ok bool) {
+	if claim(dir) != nil {
+		return record{}, false
 	}
-	f, err := os.OpenFile(p.path(key), os.O_RDWR, 0)
+	f, err := os.OpenFile(counterPath(dir, key), os.O_RDWR, 0)
 	if err != nil {
-		return proof.Reading{}
+		return record{}, false
 	}
 	defer f.Close()
-	r, ok := readRecord(f)
-	return proof.Reading{Value: r.value, Exact: ok && (r.boot == boot || r.boot == sealed && p.lasting), Note: r.note}
+	return readRecord(f)
 }
 
 // open starts writing a key's file with this record.
@@ -49,8 +53,9 @@ func (p *place) open(key proof.Key, r record) {
 	}
 	sweep(p.dir, p.path(key))
 	var err error
-	if p.file, err = createMapped(p.path(key), r); err == nil && p.lasting {
-		err = p.file.Sync() // or a power cut could bring a seal back
+	p.file, err = createMapped(p.path(key), r)
+	if err == nil && p.lasting {
+		err = p.file.Sync() // so that a power cut leaves at least this value
 	}
 	p.check(key, err)
 }
@@ -85,12 +90,16 @@ func (p *place) erase(key proof.Key) {
 	}
 }
 
-// seal lets the value outlast the boot. Whichever part of that fails, the file is right or missing.
-func (p *place) seal(value uint64, note string) error {
-	if p.file == nil || !p.lasting {
-		return nil
+// distrust removes a counter that could prove a disk. A lasting one stays, to expose a later revert.
+// It loses its boot, by which release 5 would take it for a proof.
+func (p *place) distrust(key proof.Key) {
+	old, ok := readRecordIn(p.dir, key)
+	if !p.lasting || !ok {
+		p.erase(key)
+		return
 	}
-	return errors.Join(record{value, sealed, note}.writeTo(p.file.File), p.file.Sync())
+	p.open(key, record{value: old.value, note: old.note})
+	p.close()
 }
 
 func (p *place) close() {

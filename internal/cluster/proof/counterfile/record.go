@@ -18,14 +18,11 @@ import (
 // bootID is the kernel's random name for one boot, as text.
 type bootID [36]byte
 
-// sealed stands in for the boot in a record that was synced after its last write.
-var sealed = bootID{'s', 'e', 'a', 'l', 'e', 'd'}
-
 // record is the whole of a file. Writes are not synced, so the value is exact only during the boot that wrote it.
 type record struct {
 	value uint64
 	boot  bootID
-	// note is one line. The fourth release passes over it.
+	// note is one line.
 	note string
 }
 

@@ -37,3 +37,25 @@ func TestNoteOfAVolumeIsFoundOnTheDeviceBeneathIt(t *testing.T) {
 		t.Errorf("%s has outlasted a use of this device", note)
 	}
 }
+
+// The reboot has emptied the runtime directory, and given the root disk the number of the volume.
+func TestLastingNoteOfAVolumeIsFoundOnceTheDirectoryIsOnTheRootDisk(t *testing.T) {
+	m, dataDir := machine{runtimeDir: t.TempDir(), lasting: []string{t.TempDir()}}, filepath.Join(t.TempDir(), "data")
+	must(t, os.Symlink("/proc", dataDir))
+	c, err := m.open("", dataDir)
+	must(t, err)
+	c.NoteVolume("a", dataDir, false)
+	note := filepath.Join(c.root.dir, c.volume.fileName)
+	must(t, os.Remove(dataDir))
+	must(t, os.WriteFile(note, []byte(c.volume.text()), 0o600))
+
+	m.runtimeDir = t.TempDir()
+	for name, want := range map[string]string{"a": note, "another": ""} {
+		c, err = m.rebooted().open("", dataDir)
+		must(t, err)
+		c.NoteVolume(name, dataDir, true)
+		if got := c.FormerVolume(); got != want {
+			t.Errorf("the replica %q finds the note %q, want %q", name, got, want)
+		}
+	}
+}
