@@ -14,8 +14,8 @@ type resumeCommand struct {
 }
 
 func (c resumeCommand) Help() string {
-	return `After a reboot, nothing shows that a voter's volume was not reverted, so a bare majority that includes it
-waits for one more voter. Start that voter if you can. Otherwise run this on any one voter that says that it waits.
+	return `After a reboot, nothing shows that a voter's volume was not reverted. So unless most voters have stayed up, the
+cluster waits for all. Start the absent ones if you can. Otherwise run this on any one voter that says that it waits.
 If no disk was reverted, nothing is lost. If one was, writes that only it and the absent voters had are gone.`
 }
 

@@ -57,22 +57,12 @@ func (n *Node) excusingVacant(voice func(id uint64) proof.Voice) func(id uint64)
 	}
 }
 
-// waivedFor reports whether a waiver lets any majority elect a candidate whose log ends here. A waiver gives up
-// only what absent voters have, so no voter that takes part may have a longer log. It is called inside drive.
-func (n *Node) waivedFor(log position) bool {
-	if !n.standstill.waived() {
-		return false
-	}
-	heard := n.standstill.heard()
-	return !slices.ContainsFunc(n.voters, func(id uint64) bool {
-		return heard[id].aheadOf(log) && !n.standstill.cannotSync(heard[id].Vitals)
-	})
+// after reports whether a voter whose log ends at p would refuse its vote to a log that ends at other.
+func (p position) after(other position) bool {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index)) > 0
 }
 
-// aheadOf reports whether the sender would refuse its vote to a log that ends here.
-func (r report) aheadOf(log position) bool {
-	return cmp.Or(cmp.Compare(r.LastTerm, log.Term), cmp.Compare(r.Last, log.Index)) > 0
-}
+func (r report) logEnd() position { return position{Index: r.Last, Term: r.LastTerm} }
 
 // mayHelpCandidate applies the rule on behalf of a candidate of release 5, which would win with four unproven
 // voters of five. It reports whether the voters that could grant this request suffice. It is called inside drive.
@@ -82,14 +72,14 @@ func (n *Node) mayHelpCandidate(request *raftpb.Message) bool {
 	}
 	heard := n.standstill.heard()
 	log := position{Index: request.GetIndex(), Term: request.GetLogTerm()}
-	if heard[request.GetFrom()].WaitsForAll || n.waivedFor(log) {
+	if heard[request.GetFrom()].WaitsForAll || n.standstill.waivedFor(log) {
 		return true
 	}
 	voices := map[uint64]proof.Voice{n.id: n.prover.voice()}
 	allProven := n.prover.proven.Load()
 	for id, report := range heard {
 		allProven = allProven && !report.Unproven
-		if !report.aheadOf(log) {
+		if !report.logEnd().after(log) {
 			voices[id] = voiceOf(report.Unproven)
 		}
 	}

@@ -75,7 +75,14 @@ func TestAWaiverElectsNobodyWhoLacksWhatAConnectedVoterHas(t *testing.T) {
 	r.connect(3, report{Unproven: true, Last: 5, LastTerm: 1, WaitsForAll: true})
 	r.winPreVote()
 	r.expectState(raft.StatePreCandidate)
+
+	t.Log("the third voter is out of this one's reach, but took part when the waiver was given")
 	r.inlets.newest.Delete(uint64(3))
+	r.connect(2, report{Unproven: true, Waiver: 2, WaiverFloor: position{Index: 5, Term: 1}, WaitsForAll: true})
+	r.winPreVote()
+	r.expectState(raft.StatePreCandidate)
+
+	r.connect(2, report{Unproven: true, Waiver: 2, WaitsForAll: true})
 	r.winPreVote()
 	r.expectState(raft.StateCandidate)
 }

@@ -55,6 +55,8 @@ type report struct {
 	WaitsForAll bool
 	// Changing is as in [proof.Report].
 	Changing bool
+	// WaiverFloor is the least log that Waiver can elect.
+	WaiverFloor position
 }
 
 func (r report) frame() []byte {
@@ -86,7 +88,7 @@ func (rp *reporter) report() report {
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
 		PriorityWaived: n.Succession.priorityWaived.Load(), Unheard: rp.unheard(),
-		WaitsForAll: true, Changing: n.changes.unapplied(status),
+		WaitsForAll: true, Changing: n.changes.unapplied(status), WaiverFloor: n.standstill.floor,
 	}
 }
 

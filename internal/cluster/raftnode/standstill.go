@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +26,14 @@ type standstill struct {
 	reason atomic.Pointer[error]
 	// waiver is this voter's, which peers hear of in reports. It is used inside drive.
 	waiver waiver
+	// floor is where the longest log ended among the voters that took part when the waiver was given.
+	floor position
 	// newest is the last membership that the peers were asked for. It belongs to run.
 	newest join.Roster
 }
 
-// A waiver lets the voters that take part elect one leader, if they are a majority. It is the term after the latest in the waiting voters' logs, or zero for none.
+// A waiver lets a majority elect one leader without the absent voters. It is the term after the latest
+// in the waiting voters' logs, or zero for none.
 // A leader first appends an entry of its own term, so each log that it reaches shows the waiver to be spent.
 type waiver uint64
 
@@ -53,14 +57,28 @@ func (n *Node) Forks() *fork.Examiner { return n.forks }
 // Obstacle says what keeps this member out of a cluster, or returns nil.
 func (n *Node) Obstacle() error { return n.joiner.Obstacle() }
 
-// waived reports whether this voter or a peer lets any majority elect. Only the voter
-// with the longest log can win, and the operator need not know which that is. It is called inside drive.
-func (s *standstill) waived() bool {
-	widest := s.waiver
+// waivedFor reports whether this voter or a peer lets any majority elect a candidate whose log ends here.
+// A waiver gives up only what the absent voters have. So only the voter with the longest log can win, and the
+// operator need not know which that is. It is called inside drive.
+func (s *standstill) waivedFor(log position) bool {
+	term := s.ownTerm()
+	waived := s.waiver.covers(term) && !s.floor.after(log)
 	for _, r := range s.heard() {
-		widest = max(widest, r.Waiver)
+		waived = waived || r.Waiver.covers(term) && !r.WaiverFloor.after(log)
 	}
-	return widest.covers(s.ownTerm())
+	return waived && !s.longestLog().after(log)
+}
+
+// longestLog returns where the longest log ends among the voters that take part. It is called inside drive.
+func (s *standstill) longestLog() position {
+	n := s.node
+	longest := n.reporter.positionOf(n.Store.LastIndex())
+	for id, r := range s.heard() {
+		if slices.Contains(n.voters, id) && !s.cannotSync(r.Vitals) && r.logEnd().after(longest) {
+			longest = r.logEnd()
+		}
+	}
+	return longest
 }
 
 // ownTerm returns the term in which this voter's log ends. It is called inside drive.
@@ -109,35 +127,47 @@ func (s *standstill) attend(ctx context.Context) {
 	defer s.reason.Store(nil)
 	defer n.drive(func() { s.waiver = 0 })
 	resumed, next := n.Store.Dir.ResumeRequests(), waiver(s.latestTerm()+1)
-	var (
-		logged  time.Time
-		waiving bool
-	)
-	waive := func(because string) {
-		n.Logger.Warn("going on without the absent voters: if a running voter's disk was reverted, acknowledged writes may be lost", "because", because)
-		waiving = n.drive(func() {
-			s.waiver, n.prover.trace.waived = next, true
-			n.reporter.announce()
-			n.elections.hurry(raft.None, campaignDelay)
-		})
-	}
+	var logged time.Time
+	warned := false
 	for wait.Sleep(ctx, standstillPoll) {
 		switch voters, waited := s.voters(), time.Since(began); {
 		case voters == nil, !next.covers(s.latestTerm()):
 			return
-		case waiving:
-		case resumed():
-			waive("an operator ran `swapline resume`")
+		case resumed(): // it may be run again, if the voter with the longest log has gone meanwhile
+			n.Logger.Warn(goingOn, "because", "an operator ran `swapline resume`")
+			s.waive(next)
 		case n.UnprovenWait > 0 && waited > n.UnprovenWait:
-			waive("--unproven-wait has passed")
+			if !warned {
+				n.Logger.Warn(goingOn, "because", "--unproven-wait has passed")
+			}
+			warned = true
+			s.waive(next)
 		case waited > n.ElectionTimeout:
 			reason := s.explain(voters)
-			if s.reason.Store(&reason); time.Since(logged) > standstillReminder {
+			s.reason.Store(&reason)
+			if time.Since(logged) > standstillReminder {
 				logged = time.Now()
 				n.Logger.Warn("no leader can be elected yet", "reason", reason)
 			}
 		}
 	}
+}
+
+const goingOn = "going on without the absent voters: " +
+	"if a running voter's disk was reverted, acknowledged writes may be lost"
+
+// waive gives a waiver for the voters that are absent now.
+func (s *standstill) waive(given waiver) {
+	n := s.node
+	n.drive(func() {
+		floor := s.longestLog()
+		if s.waiver == given && s.floor == floor {
+			return
+		}
+		s.waiver, s.floor, n.prover.trace.waived = given, floor, true
+		n.reporter.announce()
+		n.elections.hurry(raft.None, campaignDelay)
+	})
 }
 
 // voters sorts the voters by how this node hears them. It returns nil unless they have no leader, and are a majority that must wait.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"sync"
 
 	"github.com/swapline/swapline/internal/cluster/proof"
@@ -49,6 +50,25 @@ func (c *counters) empty() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clear(c.latest)
+}
+
+// picture takes a snapshot of the counters' device, and returns a function that restores it in a reboot.
+func (c *counters) picture() (restore func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lasting := map[proof.Key]proof.Reading{}
+	if c.place == SecondDevice {
+		for key, reading := range c.latest {
+			lasting[key] = proof.Reading{Value: reading.Value}
+		}
+	}
+	return func() { c.restore(lasting) }
+}
+
+func (c *counters) restore(readings map[proof.Key]proof.Reading) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.first, c.latest = maps.Clone(readings), maps.Clone(readings)
 }
 
 // counterOf implements [proof.Counter] for one process. A dead one changes nothing.

@@ -15,6 +15,7 @@ func TestStoriesThatFoundBugs(t *testing.T) {
 		"all voters updated":                    {10, "move-all,move,restore"},
 		"a reverted voter at a full restart":    {1, "revert-at-restart"},
 		"a reverted voter and a deposed leader": {2, "revert-beside-deposed"},
+		"several reverted voters":               {1, "revert-several"},
 		"a read replica across a rollback":      {6, "revert-all-voters"},
 		"a read of a client that was sent away": {2, "partition"},
 	} {

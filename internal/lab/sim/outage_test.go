@@ -4,6 +4,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -26,8 +28,8 @@ func (o operator) lateWrite(m *machine) error {
 	return nil
 }
 
-// The leader stays, but the rebooted follower may not acknowledge it.
-func TestWritesReturnInASecondAfterARebootBesideAnEmptiedVoter(t *testing.T) {
+// The rebooted follower may not acknowledge the leader, and the empty disk may only be unmounted.
+func TestWritesReturnInASecondOfAResumeAfterARebootBesideAnEmptiedVoter(t *testing.T) {
 	playStory(t, 0, func(o operator) {
 		o.install(torture.Load{})
 		o.awaitProven(o.machines...)
@@ -36,7 +38,14 @@ func TestWritesReturnInASecondAfterARebootBesideAnEmptiedVoter(t *testing.T) {
 		o.reboot(followers...)
 		o.wipe(followers[0])
 		o.start(followers...)
-		knownbug.Fails(t, o.lateWrite(leader))
+		o.await(leader, "name the command that it waits for", func(context.Context) error {
+			if !leader.asksForResume() {
+				return errors.New("it does not")
+			}
+			return nil
+		})
+		o.must(datadir.Resume(o.ctx, leader.DataDir()))
+		o.must(o.lateWrite(leader))
 		o.read(saved, o.machines...)
 	})
 }
