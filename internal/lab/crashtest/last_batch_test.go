@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,6 +60,8 @@ func TestDiskThatLosesItsLastBatchInAPowerCutIsSetAside(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	r.must(leader.Start())
+	// The leader has rebooted too, and a disk that was set aside counts as absent.
+	r.must(r.command(leader, "resume", fmt.Sprint("--timeout=", patience)))
 	r.await("the write", read)
 }
 

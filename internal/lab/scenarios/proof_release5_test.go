@@ -22,8 +22,8 @@ func TestUpgradedVotersElectNoRevertedVoterOfRelease5(t *testing.T) {
 		m.restartAs(m.current, n)
 	}
 	m.serveNothing(others...)
-	m.run(holder)
-	m.resumeIfAsked(others[2])
+	m.restartAs(m.current, holder)
+	m.resumeIfAsked(holder)
 	m.expect("saved", "on three disks", m.Nodes()...)
 }
 
