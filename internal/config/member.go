@@ -26,7 +26,6 @@ type Member struct {
 	Name                        string        `default:"default" help:"This replica's name."`
 	Zone                        string        `placeholder:"NAME" help:"Where it is, such as an availability zone. Files, feeds and forwarded reads stay in a zone where they can."`
 	DataDir                     string        `placeholder:"DIR" help:"Where its data is kept (default: NAME.swapline)."`
-	CounterDir                  string        `placeholder:"DIR" help:"A directory on a second device, for the lasting counter that shows whether the data's volume was reverted (default: on the root disk, unless that has the data)."`
 	ListenClientURLs            URLs          `name:"listen-client-urls" default:"http://localhost:2379" help:"Where to listen for clients, for gRPC and HTTP alike."`
 	ListenClientHTTPURLs        URLs          `name:"listen-client-http-urls" placeholder:"URLS" help:"More places to serve HTTP, the JSON gateway included. They are not advertised."`
 	AdvertiseClientURLs         URLs          `name:"advertise-client-urls" placeholder:"URLS" help:"Where clients can reach it (default: where it listens)."`
@@ -37,6 +36,8 @@ type Member struct {
 	BalanceWatches              bool          `default:"true" help:"Move some watch streams of etcd's Go client elsewhere while this replica has more than its share."`
 
 	PeerPortUnnamed bool `kong:"-"` // ListenPeerURLs is the default
+
+	CounterDir string `placeholder:"DIR" help:"Where to keep the counter that exposes a revert (default: the root disk)."`
 }
 
 // Membership says which cluster this replica belongs to.
