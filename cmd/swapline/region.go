@@ -41,12 +41,7 @@ func (c regionClient) order(ctx context.Context, order region.Order) (region.Rep
 	} else if order.Verb != region.Force {
 		return ask(ctx, c.rootClient, admin.Region, request)
 	}
-	report, err := ask(ctx, c.rootClient, admin.ForceRegion, request)
-	if errors.Is(err, errEarlierRelease) {
-		err = fmt.Errorf("%w, which knows no --give-up and would go without any replica that is silent: "+
-			"start one of the standby's replicas on this build, which needs no primary, and give its endpoint", err)
-	}
-	return report, err
+	return ask(ctx, c.rootClient, admin.ForceRegion, request)
 }
 
 // await shows progress until a report that is no older than the order's is done.

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -23,7 +22,7 @@ func (r *Replica) wireProofs() {
 			view := r.store.Backend.Pin()
 			defer view.Release()
 			enabled, _ := auth.Enabled(view)
-			return enabled && r.store.Version() >= compat.Fifth
+			return enabled
 		},
 	})
 }

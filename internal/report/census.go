@@ -66,7 +66,7 @@ func (t *CensusTaker) Ask(ctx context.Context) (replies [][]byte, _ error) {
 	return [][]byte{reply}, err
 }
 
-// Tell is [census.Options.Tell]. An upstream of an earlier release takes it for a request for a census.
+// Tell is [census.Options.Tell].
 func (t *CensusTaker) Tell(ctx context.Context, farewell []byte) {
 	if way, _ := t.Routes.Get(); way.Upstream.URL != "" {
 		_, _ = t.Peers.Network.Call(ctx, way.Upstream, peer.CallCensus, farewell) // or else the stop passes for a crash

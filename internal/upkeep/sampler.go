@@ -73,7 +73,7 @@ func (s *Sampler) differs(ctx context.Context, flushed int64) (differs bool) {
 	asking, cancel := context.WithTimeout(ctx, sampleInterval)
 	defer cancel()
 	leaders := new(upkeeppb.Samples)
-	if reply, err := s.Ask(asking); err != nil || proto.Unmarshal(reply, leaders) != nil { // as from an earlier release
+	if reply, err := s.Ask(asking); err != nil || proto.Unmarshal(reply, leaders) != nil {
 		return false
 	}
 	s.samples.Store(leaders)

@@ -48,9 +48,9 @@ type request struct {
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
 	Desperate bool
-	// Brief asks for a second feed, of old entries, which needs no place in the tree. Earlier versions ignore it.
+	// Brief asks for a second feed, of old entries, which needs no place in the tree.
 	Brief bool `json:",omitempty"`
-	// Unpacks says that the replica can take compressed entries, as earlier versions cannot.
+	// Unpacks says that the replica can take compressed entries. Release 5 compresses nothing without it.
 	Unpacks bool
 	// Newest is the highest cluster version that the replica's build knows.
 	Newest compat.Version

@@ -14,7 +14,7 @@ func SetOf(id uint64, voters []uint64) VoterSet {
 	return set
 }
 
-// Hears reports whether another member gets a voter's reports. One on an earlier release does not say, and is taken to.
+// Hears reports whether another member gets a voter's reports.
 func (j *Judge) Hears(member, voter uint64, voters []uint64) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()

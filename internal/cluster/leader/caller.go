@@ -89,8 +89,7 @@ func (c *Caller) Header(pace batch.Pace) []byte {
 }
 
 // Call sends a body that starts with a Header. It marks one that a member sends to a relay.
-// A relay of the third release takes that for a read replica's, and passes it on too. A read replica is
-// nobody's relay, so its calls cannot go in circles, and its spare voter has no cause to refuse them.
+// A read replica is nobody's relay, so its calls cannot go in circles, and its spare voter has no cause to refuse them.
 func (c *Caller) Call(ctx context.Context, to peer.Address, method peer.Method, body []byte) ([]byte, error) {
 	if route.Relayed(ctx) {
 		if c.relayed.Inc(); !c.opts.ReadReplica {

@@ -23,7 +23,7 @@ func TestEntriesThatLostAreNotCommittedDuringASwap(t *testing.T) {
 	r.hear(raftpb.MsgHeartbeat, 3, 2, &raftpb.Message{})
 	r.showStaged(3, 2, 2, r.trio...)
 	storetest.Equal(t, "raft's commit index", r.Status().Committed, 3)
-	lost, err := r.Store.Log.Committed(2, 1<<20)
+	lost, err := r.Store.Log.Committed(2, searchBytes)
 	must(t, err)
 	storetest.Equal(t, "entries that pass for committed", len(lost), 0)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// These are bodies of a call for a card, which the fourth release ignores.
+// These are bodies of a call for a card.
 const (
 	// askBackAt is followed by the caller's peer URL.
 	askBackAt       = "ask back at "

@@ -15,7 +15,6 @@ import (
 )
 
 // tryDiskFirst, as the body of a call for a card, asks for it only once the disk has shown that it could save an order.
-// The fourth release answers at once.
 const tryDiskFirst = "try the disk"
 
 // canvass returns each replica's card, if it could save an order.
@@ -94,9 +93,6 @@ func (a *Agent) servePledge(_ context.Context, _ peer.Identity, body []byte) ([]
 	}
 	if a.Region == "" || order.Regions.Primary.Name != a.Region || order.Founders[a.Name] == nil {
 		return nil, refusef("the order is not for %q", a.Name)
-	}
-	if !order.Vetted && len(order.Founders) < len(order.Regions.Primary.Replicas) && a.Store.Applier.Applied() > 0 { // with no file, it could take no order itself
-		return nil, refusef("a replica of an earlier release may leave none out: give this release's command the endpoint of %q", a.Name)
 	}
 	accepted, err := seed.Pledge(a.Store, order)
 	if err == nil && !accepted {

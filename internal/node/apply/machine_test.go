@@ -32,8 +32,14 @@ func newMachine(t testing.TB) *machine { return newMachineIn(t, t.TempDir()) }
 func newMachineIn(t testing.TB, dir string) *machine { return newMachineAt(t, dir, compat.Newest) }
 
 func newMachineAt(t testing.TB, dir string, version compat.Version) *machine {
+	return newMachineSweeping(t, dir, version, state.Sweep)
+}
+
+func newMachineSweeping(
+	t testing.TB, dir string, version compat.Version, sweep func(*backend.Sweep) (bool, error),
+) *machine {
 	file, err := backend.Open(backend.Options{
-		Dir: dir, Quota: 8 << 30, Sweep: state.Sweep, Fail: func(err error) { t.Error(err) },
+		Dir: dir, Quota: 8 << 30, Sweep: sweep, Fail: func(err error) { t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	check(t, err)

@@ -8,7 +8,7 @@
 //	kept/                   what only an operator may delete
 //	concede                 an operator's word that this voter's side of a dispute is the wrong one
 //	resume                  for a moment, an operator's word that a bare majority may go on
-//	member                  at cluster version 3, a link that shows a run of the third release
+//	member                  a link that is left from cluster version 3: see tripwire.go
 //	restoring/              a restore, until one rename makes it replica/
 //	next/                   for a moment, the disk that will replace replica/
 //

@@ -6,9 +6,11 @@ import (
 	"strings"
 )
 
+// At cluster version 3, releases 4 and 5 left a link called EtcdName in a data directory. It led to a "tripwire" off
+// the volume, which showed whether release 3 had run on the disk. Such a link must not pass for etcd's data.
+
 const (
-	// EtcdName names the directory that etcd keeps its data in. Every release looks into it before it opens a
-	// data directory, so a link of that name can lead an old one over a tripwire: see package counterfile.
+	// EtcdName names the directory that etcd keeps its data in.
 	EtcdName = "member"
 	// TripwireSuffix ends the name of a tripwire.
 	TripwireSuffix = ".tripwire"
@@ -20,4 +22,11 @@ func Tripwire(dataDir string) string {
 		return target
 	}
 	return ""
+}
+
+// RemoveTripwire deletes the link, if the directory has one.
+func (d *Dir) RemoveTripwire() {
+	if Tripwire(d.path) != "" {
+		_ = os.Remove(filepath.Join(d.path, EtcdName)) // it does no harm if it stays
+	}
 }

@@ -22,7 +22,7 @@ type Promotion struct {
 	Regions state.Regions
 	// Founders maps the name of each replica that takes part to its peer URLs.
 	Founders map[string][]string
-	// Vetted is set if each of the others was given up, or has no data. The fourth release leaves out any that is silent.
+	// Vetted is set if each of the others was given up, or has no data. Release 5 refuses an order without it.
 	Vetted bool
 }
 

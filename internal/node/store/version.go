@@ -42,8 +42,10 @@ func (s *Store) NoteVersion(v compat.Version) error {
 	return err
 }
 
+// upgradeLog waits for version 4, so that a replica which was upgraded too early can still go back.
 func (s *Store) upgradeLog() {
 	if s.Version() >= compat.Fourth {
+		s.Dir.RemoveTripwire()
 		s.Log.Upgrade()
 	}
 }

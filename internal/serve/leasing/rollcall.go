@@ -29,7 +29,7 @@ func (r *RollCall) Serve(context.Context, []byte) ([]byte, error) {
 	return reply, nil
 }
 
-// take leaves out replicas that are silent or of an earlier release, whose connections then all count.
+// take leaves out replicas that are silent, whose connections then all count.
 func (r *RollCall) take(ctx context.Context) lease.Departures {
 	var (
 		asking    sync.WaitGroup

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
@@ -139,11 +137,9 @@ func (c *carriage) unanswered() int { return len(c.riders) }
 
 func (*carriage) small() bool { return false }
 
-func (c *carriage) lookUp(context.Context, time.Time) { c.scatter(Serializable) }
-
-func (c *carriage) scatter(consistency Consistency) {
+func (c *carriage) lookUp(context.Context, time.Time) {
 	for _, rider := range c.riders {
-		rider.proceed(consistency)
+		rider.proceed(Serializable)
 	}
 	c.riders = nil
 }
@@ -157,9 +153,7 @@ func (c *carriage) refuse(why error) {
 
 func (c *carriage) ask(ctx context.Context, helper peer.Address, index uint64) (take func()) {
 	results, err := c.reader.askEach(ctx, helper, index, len(c.riders), func(i int) (state.Credential, proto.Message) { return c.riders[i].request() })
-	if s, answered := status.FromError(err); answered && s.Code() == codes.Unknown { // the third release takes only reads of one key
-		return func() { c.scatter(Linearizable) }
-	} else if err != nil {
+	if err != nil {
 		return nil
 	}
 	return func() {

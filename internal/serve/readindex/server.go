@@ -23,7 +23,7 @@ type Server struct {
 }
 
 // Serve answers [peer.CallReadIndex]. It refuses a read replica that compared its history with an earlier run's,
-// since a rollback may have given the index another meaning. Earlier releases name no run. A partial replica adds its ID.
+// since a rollback may have given the index another meaning. A partial replica adds its ID.
 func (s *Server) Serve(ctx context.Context, body []byte) ([]byte, error) {
 	var run uint64
 	if _, err := binary.Decode(body, binary.BigEndian, &run); err == nil && run != 0 && run != s.Run {

@@ -110,7 +110,7 @@ func (g *Gate) verify(ctx context.Context, l *lane, attempt auth.Attempt) (numbe
 	return number, right
 }
 
-// CheckBy is Check for a login that a peer of an earlier release must judge. The function is not cancelled, as it may be hashing.
+// CheckBy is Check for a login that etcd must judge. The function is not cancelled, as it may be hashing.
 func (g *Gate) CheckBy(ctx context.Context, name string, check func(context.Context) error) error {
 	l := g.enter(name, "")
 	defer g.leave(l)

@@ -36,7 +36,7 @@ type ProofOptions struct {
 	// Stored is what Store was last given.
 	Stored []byte
 	Store  func([]byte) error
-	// Needed reports whether the cluster has logins, and a version whose replicas all know these proofs.
+	// Needed reports whether the cluster has logins.
 	Needed func() bool
 	// Ask has the other members, or a read replica's upstream, call [Proofs.Serve]. It passes on each reply as it comes.
 	Ask    func(ctx context.Context, body []byte, take func([]byte))

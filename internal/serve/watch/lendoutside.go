@@ -28,10 +28,9 @@ const (
 type outsideWant struct {
 	Want
 	Through int64
-	// The types of event that may be left out. An earlier release sends them all the same.
+	// The types of event that may be left out.
 	NoPut, NoDelete bool
 	// Tail, unless it is nil, asks for the measures of From as a tail. If it has those, it asks for that tail's first piece.
-	// An earlier release answers as it would without.
 	Tail []byte
 }
 

@@ -24,7 +24,7 @@ var (
 type request struct {
 	Want   Want
 	Claims []watchedRanges
-	// Unpacks says that excerpts may come compressed. The third release neither sets it nor heeds it.
+	// Unpacks says that excerpts may come compressed. Release 5 compresses nothing without it.
 	Unpacks bool
 }
 

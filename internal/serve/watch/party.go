@@ -134,7 +134,6 @@ func (h *Hub) serveParty(p *party, x *excerpt) {
 }
 
 // halve follows the news that a party's revision is too large. If its watchers all take the same, they get it as a tail.
-// An upstream of an earlier release has none to give, and their streams end.
 func (ps *parties) halve(p *party) {
 	slices.SortFunc(p.watchers, func(a, b *watcher) int {
 		return cmp.Or(formOf(a.prevKV)-formOf(b.prevKV), formOf(a.noPut)-formOf(b.noPut), formOf(a.noDelete)-formOf(b.noDelete), a.compare(b.span))
