@@ -15,7 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
@@ -36,10 +35,6 @@ func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 		name = commonName(call)
 	}
 	c := auth.Present(tokenOf(call), name)
-	// Such a token would otherwise last for as long as it is used. Below version 6, release 5 may hand it out again.
-	if auth.HasOldProof(c.Token) && s.replica.Version() >= compat.Sixth {
-		c.Token = auth.Invalid.Token
-	}
 	s.tokens.Use(c)
 	return c
 }

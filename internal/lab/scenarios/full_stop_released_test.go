@@ -216,10 +216,9 @@ func TestFullStopKeepsUsersAndLeases(t *testing.T) {
 		_, granted := pb.NewLeaseClient(first.Conn()).LeaseGrant(before, &pb.LeaseGrantRequest{ID: 7, TTL: 600})
 		_, put := pb.NewKVClient(first.Conn()).Put(before, &pb.PutRequest{Key: []byte("leased"), Lease: 7})
 		m.must(errors.Join(granted, put))
-		// Whoever has a backup can sign a token of release 1, and test guesses against one of release 3 or 4.
-		oldTokens := rpctypes.ErrGRPCInvalidAuthToken
-		if m.released == clustertest.SecondRelease(m.t) {
-			oldTokens = nil
+		var oldTokens error
+		if m.released == clustertest.FirstRelease(m.t) { // whoever has a backup can sign one
+			oldTokens = rpctypes.ErrGRPCInvalidAuthToken
 		}
 
 		m.upgradeTogether(m.Nodes()...)

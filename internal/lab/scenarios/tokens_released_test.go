@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
@@ -53,7 +55,7 @@ func TestTokensLastThroughARollingUpgrade(t *testing.T) {
 // Release 5 has kept release 4's secret, and its tokens that were in use.
 //
 // Promises: access-5, access-11.
-func TestUpgradeEndsTokensOfRelease4AndDeletesTheirKey(t *testing.T) {
+func TestUpgradeDeletesTheKeyOfRelease4sTokensAndALoginReplacesThem(t *testing.T) {
 	m := startBuild(t, clustertest.FourthRelease(t), 1)
 	n := m.Node(0)
 	m.enableRootLogin(n)
@@ -73,8 +75,16 @@ func TestUpgradeEndsTokensOfRelease4AndDeletesTheirKey(t *testing.T) {
 		}
 		return nil
 	})
-	m.expectToken(old, rpctypes.ErrGRPCInvalidAuthToken, n)
+	m.expectToken(old, nil, n)
 	m.expectToken(recent, nil, n)
+	login := &pb.AuthenticateRequest{Name: "root", Password: rootPassword}
+	m.eventually("a new token", func() error { // a login keeps its token while the log is slow
+		reply, err := pb.NewAuthClient(n.Conn()).Authenticate(old, login)
+		if err == nil && auth.HasOldProof(reply.Token) {
+			return errors.New("it got the old one back")
+		}
+		return err
+	})
 }
 
 // backupConfirmsGuess reports whether any bytes of a new backup are the key of the proof in one of root's tokens.

@@ -12,11 +12,11 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// lookUpMark comes before the name. Logins from releases up to 9055fe2 have a number in that field.
+// lookUpMark comes before the name.
 const lookUpMark = "?"
 
-// LookUp makes the request with which a query does [BeginLogin], for [AttemptIn]. The name is in another field
-// than a login's, so a release that knows no lookups finds no user, hashes nothing, and fails it with ErrGRPCAuthFailed.
+// LookUp makes the request with which a query does [BeginLogin], for [AttemptIn]. The name is in
+// another field than a login's.
 func LookUp(login *pb.InternalAuthenticateRequest) *pb.InternalAuthenticateRequest {
 	return &pb.InternalAuthenticateRequest{SimpleToken: lookUpMark + login.Name, Password: login.Password}
 }
