@@ -1,6 +1,6 @@
 # A fleet with passwords queued for bcrypt at the first restart after an upgrade
 
-**Status:** open, as a [known issue](../../../docs/known-issues.md#a-fleet-with-old-tokens-logs-in-at-once).
+**Status:** fixed for a rolling upgrade. After [a full stop](../../../docs/operate/upgrade.md#from-cluster-versions-1-to-4), each password still costs a hash.
 
 **Found by** a model's reading, as what [the proofs in tokens](leases-end-while-logins-queue.md) left.
 

@@ -1,6 +1,6 @@
 # Leases ended while their holders queued to log in
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#a-fleet-with-old-tokens-logs-in-at-once).
+**Status:** fixed for a rolling upgrade. After [a full stop](../../../docs/operate/upgrade.md#from-cluster-versions-1-to-4), each password still costs a hash.
 
 **Found by** a model-run test of access control.
 

@@ -1,6 +1,6 @@
 # A backup and a token allowed fast guesses at a password
 
-**Status:** fixed from cluster version 5.
+**Status:** fixed from cluster version 5, and for [older tokens](old-tokens-outlive-the-fix.md) from version 6.
 
 **Found by** a model-run review of access control.
 

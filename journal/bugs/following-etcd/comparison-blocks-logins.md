@@ -1,6 +1,6 @@
 # A comparison of the keys blocked logins, and so cost every lease
 
-**Status:** fixed, except where the login needs a replica that still runs f7ed10af.
+**Status:** fixed. What remained went with [the clusters below version 5](../../decisions/operations/serve-from-version-5.md).
 
 **Found by** a model-run test of the operator's tools.
 

@@ -1,6 +1,6 @@
 # A counter proved a reverted disk that had run on the third release
 
-**Status:** fixed.
+**Status:** replaced by [serving only from version 5](../../decisions/operations/serve-from-version-5.md): this build no longer runs beside that release.
 
 **Found by** a model-run test of upgrades.
 

@@ -1,6 +1,6 @@
 # At cluster version 3, a plain restart counted as a reboot
 
-**Status:** fixed.
+**Status:** replaced by [serving only from version 5](../../decisions/operations/serve-from-version-5.md): this build no longer runs beside that release.
 
 **Found by** a model-run test of [an earlier fix](counter-proves-a-disk-that-ran-on-the-third-release.md), which had caused it.
 

@@ -1,6 +1,6 @@
 # A reverted voter that still runs the third release loses a write
 
-**Status:** open, as a [limit](../../../docs/known-issues.md#a-voter-is-reverted-while-it-runs-9055fe2).
+**Status:** replaced by [serving only from version 5](../../decisions/operations/serve-from-version-5.md): this build no longer runs beside that release.
 
 **Found by** reading, with [the rule on proving a disk](../../decisions/membership/proving-a-disk.md).
 

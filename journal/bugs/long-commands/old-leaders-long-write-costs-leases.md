@@ -1,6 +1,6 @@
 # A long write of the third release cost leases at upgraded replicas
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#during-an-upgrade-a-login-waits-for-a-very-large-write).
+**Status:** replaced by [serving only from version 5](../../decisions/operations/serve-from-version-5.md): this build no longer runs beside that release.
 
 [Proposing steps](../../decisions/writes/proposing-steps.md) deleted every way around a long command, since an upgraded leader refuses one. But a leader of the third release still takes them during an upgrade.
 Two losses were known. The third was found by asking what happens when that leader is stopped for its own upgrade, and a model-run test on real processes showed it at once.

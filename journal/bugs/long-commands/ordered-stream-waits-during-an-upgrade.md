@@ -1,6 +1,6 @@
 # During an upgrade, a stream that keeps its order waits behind a huge expiry
 
-**Status:** open, as a [known issue](../../../docs/known-issues.md#during-an-upgrade-keep-alives-wait-behind-a-huge-expiry).
+**Status:** replaced by [serving only from version 5](../../decisions/operations/serve-from-version-5.md): this build no longer runs beside that release.
 
 **Found by** a model-run reading of the journal. The known issues had lost this entry, though [its fix](huge-revocation-holds-up-ordered-stream.md) acts only from cluster version 4.
 

@@ -1,6 +1,6 @@
 # A flood of large writes got small ones refused
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#during-an-upgrade-one-clients-flood-gets-others-refused).
+**Status:** fixed. What remained went with [the clusters below version 5](../../decisions/operations/serve-from-version-5.md).
 
 **Found by** a model-run test of disks and memory.
 

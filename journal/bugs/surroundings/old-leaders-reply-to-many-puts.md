@@ -1,6 +1,6 @@
 # An old leader's reply to 256 puts crashed an upgraded replica
 
-**Status:** fixed.
+**Status:** replaced by [serving only from version 5](../../decisions/operations/serve-from-version-5.md): this build no longer runs beside that release.
 
 **Found by** a model's reading of [the first fix](txn-of-many-puts-gets-a-wrong-reply.md).
 

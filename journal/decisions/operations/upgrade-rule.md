@@ -1,6 +1,6 @@
 # Run beside one release, and open the data of all
 
-**Status:** current.
+**Status:** replaced by [serving only from version 5](serve-from-version-5.md), which extends this rule to releases 3 and 4.
 
 ## The problem
 
