@@ -48,8 +48,9 @@ metadata: {name: swapline}
 spec:
   serviceName: swapline-peers
   replicas: 3 # as in --initial-cluster
-  minReadySeconds: 6 # npm's etcd3 shuns an endpoint for 5 s after it was down
   podManagementPolicy: Parallel # founders wait for each other
+  # With Parallel, a rolling update would delete one pod while another is unready. Evict each pod instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: swapline}
   template:

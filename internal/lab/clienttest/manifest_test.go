@@ -36,6 +36,7 @@ func TestKubernetesAcceptsTheManifestsAndTheirArgumentsFoundAStore(t *testing.T)
 	counters, err := os.MkdirTemp("/dev/shm", "counters") // a second device
 	s.check(err)
 	t.Cleanup(func() { os.RemoveAll(counters) })
+	runtime := t.TempDir()
 	container := func(object string, i int) *exec.Cmd {
 		var args []string
 		s.check(json.Unmarshal([]byte(s.expect("--", kubectl("get -n store "+object+" -o jsonpath={.spec.template.spec.containers[0].args}"))), &args))
@@ -50,7 +51,9 @@ func TestKubernetesAcceptsTheManifestsAndTheirArgumentsFoundAStore(t *testing.T)
 		for j, arg := range args {
 			args[j] = strings.NewReplacer(here...).Replace(arg)
 		}
-		return exec.CommandContext(ctx, clustertest.Binary(t), args...)
+		cmd := exec.CommandContext(ctx, clustertest.Binary(t), args...)
+		cmd.Env = append(os.Environ(), "RUNTIME_DIRECTORY="+runtime)
+		return cmd
 	}
 	s.expect(store, container("job/swapline-init", 0))
 	for i := range pods {
