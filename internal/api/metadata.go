@@ -45,6 +45,9 @@ func tokenOf(call *rpc.Stream) string {
 
 // check refuses a call before it is read.
 func (s *server) check(call *rpc.Stream) error {
+	if clients.Of(call).ShunsFailingEndpoints {
+		s.replica.Shutdown().NoteShunningClient()
+	}
 	verdict := s.replica.Verdict()
 	unled := verdict.ForCall(health.AfterLogin) == health.Redirect
 	if unled && verdict.Reason == health.Partitioned && cameToSpare(call) { // whoever named this replica could not know

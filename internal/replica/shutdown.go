@@ -26,8 +26,41 @@ type Shutdown struct {
 
 	// unsettled counts each write that another replica waits for.
 	unsettled wait.Group
-	// began is when Grace was first called.
+	// began is when Linger or Grace was first called.
 	began atomic.Pointer[time.Time]
+	// shunnable is set once a client has called that shuns an endpoint for a while after it was down.
+	shunnable atomic.Bool
+}
+
+// NoteShunningClient makes Linger wait.
+func (s *Shutdown) NoteShunningClient() { s.shunnable.Store(true) }
+
+// Linger keeps a replica that was told to stop serving for a while, if such a client has used it.
+// In a rolling restart, that client may still shun every replica that has gone before. Only the replica
+// that stops knows of the client, so the wait is here and not in the readiness of the one that returns.
+func (s *Shutdown) Linger(serving context.Context) {
+	drained := s.health.Leaving()
+	if !s.shunnable.Load() || drained || s.soleMember() {
+		return
+	}
+	s.begin()
+	s.logger.Info("serving on, since Node's client may still shun a replica that has just restarted", "for", lingerTime)
+	wait.Sleep(serving, lingerTime)
+}
+
+func (s *Shutdown) soleMember() bool {
+	if s.node == nil {
+		return false
+	}
+	members, _, _ := s.node.Store.Members() // an unreadable file stops the replica anyway
+	return len(members) == 1
+}
+
+// begin starts the time that a job has to end.
+func (s *Shutdown) begin() {
+	if s.began.CompareAndSwap(nil, new(time.Now())) {
+		time.AfterFunc(giveBackTime, s.writes.GiveBack)
+	}
 }
 
 // HandOver tells the others that this replica is leaving, and passes on the lead if it has it.
@@ -46,9 +79,7 @@ func (s *Shutdown) HandOver() {
 // Grace returns a context that ends once a stopping replica has waited that long for the calls
 // that it has taken. Writes among them may be waiting for a job, so the time counts from its end.
 func (s *Shutdown) Grace(limit time.Duration) (_ context.Context, stop func()) {
-	if s.began.CompareAndSwap(nil, new(time.Now())) {
-		time.AfterFunc(giveBackTime, s.writes.GiveBack)
-	}
+	s.begin()
 	return s.writes.Grace(limit, s.began.Load().Add(jobTimeout))
 }
 

@@ -13,6 +13,8 @@ const (
 	jobTimeout = 15 * time.Second
 	// giveBackTime leaves the last 3 s of the clients' grace for the log to prove that their writes had no effect.
 	giveBackTime = jobTimeout + 2*time.Second
+	// lingerTime outlasts the 5 s for which npm's etcd3 shuns an endpoint. It counts towards jobTimeout.
+	lingerTime = 6 * time.Second
 	// resignBeats heartbeats carry an outvoted replica's hash to the others before it stops, so that they report it too.
 	resignBeats = 3
 	// keyCountAge is how long a count of the keys is kept, since the status page gathers all metrics several times a second.
