@@ -28,6 +28,7 @@ const (
 	kindAudit       kind = 14
 	kindAuthEnable  kind = 16
 
+	kindUserAdd              kind = 20
 	kindRoleDelete           kind = 30
 	kindRoleGrantPermission  kind = 31
 	kindRoleRevokePermission kind = 32
@@ -108,7 +109,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	17:              {&pb.AuthDisableRequest{}, &pb.AuthDisableResponse{}},
 	18:              {&pb.AuthStatusRequest{}, &pb.AuthStatusResponse{}},
 	19:              {&pb.InternalAuthenticateRequest{}, &pb.AuthenticateResponse{}},
-	20:              {&pb.AuthUserAddRequest{}, &pb.AuthUserAddResponse{}},
+	kindUserAdd:     {&pb.AuthUserAddRequest{}, &pb.AuthUserAddResponse{}},
 	21:              {&pb.AuthUserGetRequest{}, &pb.AuthUserGetResponse{}},
 	22:              {&pb.AuthUserListRequest{}, &pb.AuthUserListResponse{}},
 	23:              {&pb.AuthUserDeleteRequest{}, &pb.AuthUserDeleteResponse{}},

@@ -109,21 +109,34 @@ func mayModify(p *auth.Principal, key, end []byte, returnsPrevious bool) error {
 	return p.MayRead(key, end)
 }
 
-// accessLease checks every key of a lease. It skips from each allowed span to
-// the first key past it, so a lease with a million keys costs a few seeks.
+// keysPerSeek keys of a lease take about as long to pass over as one seek does.
+const keysPerSeek = 16
+
+// accessLease checks every key of a lease, and calls allowed once for each span that holds any. It seeks
+// past a span that holds many, so a lease with a million keys under one permission costs two seeks.
 func accessLease(r backend.Reader, p *auth.Principal, allowed func(key []byte) (schema.Span, bool), id int64) error {
 	if err := p.Authenticated(); err != nil || p.IsRoot() {
 		return err
 	}
 	for from := []byte{}; from != nil; {
+		var span schema.Span
+		passed := 0
 		start := from
 		from = nil
-		err := attachedKeys(r, id, start, func(key []byte) (bool, error) {
-			s, ok := allowed(key)
-			if !ok {
-				return false, rpctypes.ErrGRPCPermissionDenied
+		err := attachedKeys(r, id, start, func(key []byte) (more bool, _ error) {
+			if passed == 0 || !span.Holds(key) {
+				var ok bool
+				span, ok = allowed(key)
+				if !ok {
+					return false, rpctypes.ErrGRPCPermissionDenied
+				}
+				passed = 0
 			}
-			from = s.To
+			passed++
+			if passed < keysPerSeek {
+				return true, nil
+			}
+			from = span.To
 			return false, nil
 		})
 		if err != nil {

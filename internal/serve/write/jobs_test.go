@@ -30,6 +30,10 @@ type file struct {
 func (*file) Weigh(command state.Command) (int, error) { return len(command), nil }
 func (f *file) Fits(int64) bool                        { return !f.full.Load() }
 
+func (*file) KeepAliveEntries(all []state.KeepAlive) []state.Command {
+	return state.KeepAliveEntries(nil, all, keepAlivesInEntry) // with no credentials, it reads nothing
+}
+
 func (*file) Work(command state.Command) int64 {
 	if !command.Wide() {
 		return command.Work(nil, state.LongWork)
