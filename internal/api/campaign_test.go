@@ -64,20 +64,25 @@ func endACallBesideAGoElection(t *testing.T, call contention, callFirst bool) {
 		h.expect("wait", n.WaitMetric(h.ctx, "swapline_watchers", float64(i+1)), nil)
 	}
 
-	applied := func() uint64 { return must(client.Status(h.ctx, n.ClientURL)).RaftAppliedIndex }
+	h.withdraw(n, leave)
+	h.expect("resign", first.Resign(h.ctx), nil)
+	h.expect("win", <-won, nil)
+	if must(client.Get(h.ctx, later.Key())).Count == 0 {
+		t.Error("it leads without a key, so the next campaign wins too")
+	}
+}
+
+// withdraw has a waiting call hang up at an idle replica, and returns once its withdrawal has been applied.
+func (h harness) withdraw(n *cluster.Node, hangUp func()) {
+	applied := func() uint64 { return must(n.Status(h.ctx)).RaftAppliedIndex }
 	before := applied()
-	leave()
+	hangUp()
 	h.expect("withdraw", cluster.Poll(h.ctx, func() error {
 		if applied() == before {
 			return errors.New("the withdrawal has not been applied")
 		}
 		return nil
 	}), nil)
-	h.expect("resign", first.Resign(h.ctx), nil)
-	h.expect("win", <-won, nil)
-	if must(client.Get(h.ctx, later.Key())).Count == 0 {
-		t.Error("it leads without a key, so the next campaign wins too")
-	}
 }
 
 // largeCampaign has a put that a slow link holds up, though it lets the read before it through.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -14,10 +15,12 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A slowLink holds back what a client sends, from the first write that has a mark.
@@ -55,6 +58,24 @@ func (l *slowLink) await(h harness, known int) (held []byte) {
 func TestARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	h.expect("the retry", h.retryBeforeTheFirstCallArrives(), nil)
+}
+
+// Through the gateway or a proxy, a replica cannot ask whether a call's client has already given it up.
+func TestARetryKeepsItsPlaceWhenItsFirstCallArrivesLaterThroughTheGateway(t *testing.T) {
+	q := startQueue(t)
+	n := q.Node(0)
+	first, leave := context.WithCancel(q.ctx)
+	body := bytes.NewReader(must(protojson.Marshal(q.request)))
+	request := must(http.NewRequestWithContext(first, http.MethodPost, n.ClientURL+"/v3/lock/lock", body))
+	go func() {
+		if reply, err := http.DefaultClient.Do(request); err == nil {
+			reply.Body.Close()
+		}
+	}()
+	q.expect("wait too", n.WaitMetric(q.ctx, "swapline_watchers", 2), nil)
+	q.withdraw(n, leave)
+	must(q.client.Delete(q.ctx, q.held))
+	knownbug.Fails(t, <-q.granted)
 }
 
 func (h harness) retryBeforeTheFirstCallArrives() error {

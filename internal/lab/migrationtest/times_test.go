@@ -27,7 +27,7 @@ func TestNoRevertGoesToATimeAtWhichTheCopyWasBehind(t *testing.T) {
 	m.eventually(func() error { // it finds the revision, and is then refused
 		output, err := preview(time.Now())
 		if err == nil || !strings.Contains(output, "run `swapline migrate cut` first") {
-			return fmt.Errorf("a revert before the cut: %v: %s", err, output)
+			return fmt.Errorf("a revert before the cut: %s: %s", fmt.Sprint(err), output)
 		}
 		return nil
 	})

@@ -1,6 +1,6 @@
 # Below version 5, a Campaign call that arrived late gave two leaders
 
-**Status:** fixed for an Election that reaches this build.
+**Status:** replaced by [a refusal](../../decisions/operations/refusals-before-the-cut.md#lock-and-campaign).
 
 **Found by** a model-run review of [an earlier fix](withdrawal-gives-go-election-two-leaders.md).
 

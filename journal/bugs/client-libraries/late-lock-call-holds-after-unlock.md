@@ -1,6 +1,6 @@
 # A Lock call that had ended took the lock afterwards
 
-**Status:** fixed from cluster version 5. Open in part below it, and before a migration's cut.
+**Status:** fixed. Before a migration's cut, the calls are [now refused](../../decisions/operations/refusals-before-the-cut.md#lock-and-campaign).
 
 **Found by** two model-run tests of the clients.
 

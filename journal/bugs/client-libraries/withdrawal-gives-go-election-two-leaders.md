@@ -1,6 +1,6 @@
 # A Campaign call that had ended deletes the key of a waiting Go Election
 
-**Status:** fixed from cluster version 5. Open in part below it, and before a migration's cut.
+**Status:** fixed. Before a migration's cut, the calls are [now refused](../../decisions/operations/refusals-before-the-cut.md#lock-and-campaign).
 
 **Found by** a model-run test of the clients.
 

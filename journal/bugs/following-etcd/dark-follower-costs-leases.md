@@ -1,6 +1,6 @@
 # A follower of etcd that went dark cost the fleet its short leases
 
-**Status:** fixed.
+**Status:** replaced by [sending to every member](../../decisions/operations/keep-alives-before-the-cut.md).
 
 **Found by** a model-run test of the clients.
 

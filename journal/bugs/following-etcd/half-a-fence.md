@@ -1,6 +1,6 @@
 # Half of a fence lost writes on a member of etcd 3.5, or was left for good
 
-**Status:** fixed for Swapline's clients. Open for those that write to an etcd 3.5 that may be near its quota. No release had it.
+**Status:** replaced by [a refusal](../../decisions/operations/refusals-before-the-cut.md#the-fence-of-etcd-35).
 
 **Found by** a model-run test of [the fence of two alarms](space-alarm-lifts-the-fence-of-etcd-35.md).
 

@@ -1,6 +1,6 @@
 # A failed cut's late alarm gave clients `database space exceeded`
 
-**Status:** fixed for Swapline's clients.
+**Status:** replaced by [a refusal](../../decisions/operations/refusals-before-the-cut.md#the-fence-of-etcd-35).
 
 **Found by** the model that wrote [the fence of two alarms](space-alarm-lifts-the-fence-of-etcd-35.md).
 

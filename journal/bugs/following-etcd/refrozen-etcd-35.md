@@ -1,6 +1,6 @@
 # `--last-state-of` confirmed an etcd 3.5 that was frozen twice
 
-**Status:** fixed, unless the thaw has left etcd's log.
+**Status:** fixed. [A refusal](../../decisions/operations/refusals-before-the-cut.md) has ended what is left below.
 
 **Found by** a model-run test of an earlier fix. The file lacked an acknowledged put.
 

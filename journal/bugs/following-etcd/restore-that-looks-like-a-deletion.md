@@ -1,6 +1,6 @@
 # A restore of etcd passed for a deletion and a compaction
 
-**Status:** fixed, unless the restore has left no trace.
+**Status:** fixed. A restore with no trace now [ends the migration too](../../decisions/operations/refusals-before-the-cut.md#a-key-that-vanishes-in-a-gap).
 
 **Found by** a model-run test of the migration.
 

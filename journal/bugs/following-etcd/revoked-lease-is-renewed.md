@@ -1,6 +1,6 @@
 # A revoked lease was renewed before the cut
 
-**Status:** fixed, for a revocation through Swapline.
+**Status:** fixed, and [also for a revocation on etcd itself](../../decisions/operations/keep-alives-before-the-cut.md).
 
 **Found by** a fault run on a busy machine, in [a model-run review](../../reviews/review-of-rounds-replies-and-partial-replicas.md). The cause below came from reading etcd, and gives the same symptom. That run itself was not traced.
 

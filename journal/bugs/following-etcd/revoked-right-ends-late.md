@@ -1,6 +1,6 @@
 # A right or a password that was changed on etcd ended late
 
-**Status:** fixed for writes, for all that is written later through Swapline, and for logins that pass no replica of f7ed10af. Open for reads of older values and of what is written on etcd itself, and for the tokens of an old password.
+**Status:** replaced by [a comparison in each round](../../decisions/operations/rights-before-the-cut.md), which lists the gaps that are left.
 
 **Found by** a model-run reading of the manual, which admitted the delay.
 

@@ -1,6 +1,6 @@
 # A fenced etcd 3.5 took deletions after its space alarm
 
-**Status:** fixed.
+**Status:** replaced by [a refusal](../../decisions/operations/refusals-before-the-cut.md#the-fence-of-etcd-35).
 
 **Found by** a model-run test of the migration.
 

@@ -1,6 +1,6 @@
 # A member of etcd 3.5 that was down for the cut lifted the fence
 
-**Status:** fixed.
+**Status:** replaced by [a refusal](../../decisions/operations/refusals-before-the-cut.md#the-fence-of-etcd-35).
 
 **Found by** a model-run test of the fix that raises two alarms only near the quota.
 

@@ -1,6 +1,6 @@
 # Before the cut, a user who changed roles was denied, and reads failed
 
-**Status:** fixed, in part by undoing the fix that caused it. No release had it.
+**Status:** fixed. No release had it. The copy of keys [waits for rights again](../../decisions/operations/rights-before-the-cut.md).
 
 **Found by** a model-run test of the fix for [revoked-right-ends-late](revoked-right-ends-late.md).
 

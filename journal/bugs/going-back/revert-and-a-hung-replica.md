@@ -1,6 +1,6 @@
 # `revert` waited for a hung watch, and passed over a hung member of etcd
 
-**Status:** fixed.
+**Status:** replaced by [a condition that sees deletions](../../decisions/operations/unchanged-since.md).
 
 **Found by** a model-run test of the operator's tools.
 

@@ -1,6 +1,6 @@
 # A revert put back a key that was created and deleted just ahead of it
 
-**Status:** open in part. See the [known issue](../../../docs/known-issues.md#a-revert-can-put-back-a-deleted-key-for-a-moment).
+**Status:** replaced by [a condition that sees deletions](../../decisions/operations/unchanged-since.md).
 
 **Found by** a model-run audit of the manual's caveats. It was left by [an earlier fix](revert-repeated-a-write.md).
 

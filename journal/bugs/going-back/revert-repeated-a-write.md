@@ -1,6 +1,6 @@
 # A revert wrote keys a second time, over later deletions
 
-**Status:** fixed.
+**Status:** replaced by [a condition that sees deletions](../../decisions/operations/unchanged-since.md).
 
 **Found by** a model-run test of the operator's tools. A worker deleted each item of a queue as `swapline revert` put it back, and a follower was killed.
 Up to a few hundred items came back again, and the command reported none as skipped.

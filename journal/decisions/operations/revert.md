@@ -1,6 +1,6 @@
 # Undoing a bad write
 
-**Status:** current.
+**Status:** current, but [a condition in the server](unchanged-since.md) has replaced the watch for deletions.
 
 A deletion of 124,000 keys could be undone only by restoring a backup, which lost every later write. `swapline revert` was first written in b32ac4e.
 
