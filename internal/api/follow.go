@@ -46,7 +46,7 @@ func (s *server) followOnce(ctx context.Context, watched *pb.WatchCreateRequest,
 	}
 	watching, stop := context.WithCancelCause(ctx)
 	sink := innerSink{server: s, call: call, ctx: watching, stop: stop, events: make(chan *mvccpb.Event)}
-	stream := s.replica.Watches().Open(sink)
+	stream := s.replica.Watches().OpenInner(sink)
 	defer stream.Close()
 	defer stop(nil)
 	stream.Handle(watching, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watched}})

@@ -63,7 +63,8 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 			watches.Handle(stream.Context(), request)
 		}
 		if errors.Is(err, io.EOF) {
-			return nil // the client has no more requests, but is still listening
+			watches.EndRequests() // the client may still be listening
+			return nil
 		}
 		return err
 	}, watches.Close)
@@ -187,7 +188,13 @@ func (s watchSink) SendPart(events [][]byte) error {
 	return nil
 }
 
-func (s watchSink) End(err error) { s.call.End(refusal.AsStatus(err)) }
+func (s watchSink) End(err error) {
+	if errors.Is(err, io.EOF) {
+		s.call.End(nil)
+		return
+	}
+	s.call.End(refusal.AsStatus(err))
+}
 
 func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
 

@@ -4,7 +4,6 @@ package scenarios
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // grpc.WithStreamInterceptor replaces the client's own interceptor, which adds the
@@ -40,11 +38,9 @@ func TestGoClientWithItsOwnStreamInterceptorIsMovedFromACutOffReplica(t *testing
 	if !hearsAnEvent(chained, patience) {
 		t.Fatal("the client with a chained interceptor heard nothing")
 	}
-	var fault error
 	if !hearsAnEvent(replaced, longEnough) {
-		fault = errors.New("the watch stayed silent at the replica that is cut off")
+		t.Error("the watch stayed silent at the replica that is cut off")
 	}
-	knownbug.Fails(t, fault)
 }
 
 func hearsAnEvent(watch clientv3.WatchChan, limit time.Duration) bool {

@@ -351,6 +351,7 @@ func (h *Hub) dismiss(s *Stream) {
 
 func (h *Hub) add(w *watcher) {
 	w.stream.watchers[w.id] = w
+	w.stream.watching.Store(true)
 	w.stream.account.Add(w.bytes())
 	h.watchers++
 	h.holders.count(w, 1)
@@ -375,6 +376,7 @@ func (h *Hub) remove(w *watcher) {
 	delete(w.stream.stalled, w)
 	if delete(w.stream.watchers, w.id); len(w.stream.watchers) == 0 {
 		delete(h.doubted, w.stream)
+		w.stream.watching.Store(false)
 	}
 	h.watchers--
 	h.holders.count(w, -1)

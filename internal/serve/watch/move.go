@@ -17,7 +17,7 @@ func (h *Hub) Ready() bool { return h.opts.Ready() || h.borrowing.Load() }
 // MoveAll ends every stream within MoveGrace, and returns at once. Clients that do not resume are given the reason.
 func (h *Hub) MoveAll(reason error) {
 	h.inbox.post(func() {
-		h.move(h.movable())
+		h.move(h.resumable())
 		for s := range h.streams {
 			s.sendAway(reason)
 		}
@@ -40,9 +40,20 @@ func (s *Stream) ifOpen(task func()) {
 	})
 }
 
-func (h *Hub) movable() (streams []*Stream) {
+// resumable returns the streams whose clients are known to open them again.
+func (h *Hub) resumable() (streams []*Stream) {
 	for s := range h.streams {
 		if s.out.sink.Resumes() {
+			streams = append(streams, s)
+		}
+	}
+	return streams
+}
+
+// clientStreams returns all but the inner streams.
+func (h *Hub) clientStreams() (streams []*Stream) {
+	for s := range h.streams {
+		if !s.inner {
 			streams = append(streams, s)
 		}
 	}
@@ -58,7 +69,9 @@ func (h *Hub) move(streams []*Stream) {
 	}
 }
 
+// move has the client resume elsewhere, if it can.
 func (s *Stream) move() {
+	s.moved = true
 	s.sendAway(ErrResume)
 	s.hub.metrics.moved.Inc()
 }
@@ -80,7 +93,7 @@ func (s *Stream) tellWhereToResume() {
 		if w.next > w.firstProgress { // a watch from now is owed nothing up to its start, which the head may lack
 			reached = max(reached, w.firstProgress)
 		}
-		if w.firstProgress <= reached && w.lastEvent < reached && (w.wantsProgress || s.out.sink.Resumes()) {
+		if w.firstProgress <= reached && w.lastEvent < reached && (w.wantsProgress || s.moved || s.out.sink.Resumes()) {
 			s.reply(newResponse(w.id, reached))
 		}
 	}

@@ -19,7 +19,7 @@ type Sink interface {
 	Begin(response *pb.WatchResponse, size int) error
 	// SendPart may keep the events only after an error.
 	SendPart(events [][]byte) error
-	// End fails the stream with a gRPC status, and with it any blocked Send. It must not block.
+	// End ends the stream with a gRPC status, or with io.EOF for success. It fails any blocked Send, and must not block.
 	End(error)
 	// Resumes reports whether the client would reopen its watches after ErrResume.
 	Resumes() bool

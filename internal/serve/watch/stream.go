@@ -2,6 +2,8 @@ package watch
 
 import (
 	"errors"
+	"io"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -36,6 +38,10 @@ type Stream struct {
 	out outbox
 	// account is charged with the watchers.
 	account *memory.Account
+	// inner is set if a call of this replica watches, and not a client.
+	inner bool
+	// watching is set while it has a watcher.
+	watching atomic.Bool
 
 	// Only Handle uses these.
 	tokenLiveAt time.Time // when a read round last found the stream's token live
@@ -52,6 +58,9 @@ type Stream struct {
 	creates   int
 	nextID    int64
 	leaving   bool // it is about to end, and takes no more requests
+	moved     bool // it is about to end with ErrResume
+	// requestsEnded is set once the client has closed its half of the stream.
+	requestsEnded bool
 }
 
 // A selection says which events a watcher takes, and in what form.
@@ -87,8 +96,14 @@ type watcher struct {
 func (h *Hub) Pool() *memory.Pool { return h.watcherPool }
 
 // Open starts a stream. The caller passes it each request, and closes it.
-func (h *Hub) Open(sink Sink) *Stream {
-	s := &Stream{hub: h, account: sink.AccountIn(h.watcherPool), watchers: map[int64]*watcher{}}
+func (h *Hub) Open(sink Sink) *Stream { return h.open(sink, false) }
+
+// OpenInner is Open for a call that watches on its own behalf, as one that waits for a lock.
+// It cannot go to another replica, so it is not ended when this one is cut off.
+func (h *Hub) OpenInner(sink Sink) *Stream { return h.open(sink, true) }
+
+func (h *Hub) open(sink Sink, inner bool) *Stream {
+	s := &Stream{hub: h, inner: inner, account: sink.AccountIn(h.watcherPool), watchers: map[int64]*watcher{}}
 	s.out.sink, s.out.ledger, s.out.answered = sink, &h.ledger, wait.NewSignal()
 	s.out.tails, s.out.senders, s.out.emptied.L = &h.tails, &h.senders, &s.out.mu
 	s.out.onRoom = func() { h.inbox.post(func() { h.resume(s) }) }
@@ -102,6 +117,26 @@ func (h *Hub) Open(sink Sink) *Stream {
 func (s *Stream) Close() {
 	s.out.closed.Store(true)
 	s.hub.inbox.post(func() { s.hub.dismiss(s) })
+}
+
+// Watching reports whether the stream has a watcher. Any goroutine may ask.
+func (s *Stream) Watching() bool { return s.watching.Load() }
+
+// EndRequests says that no request follows. The stream goes on until it has no watcher, and then ends with io.EOF.
+func (s *Stream) EndRequests() {
+	s.hub.inbox.post(func() {
+		s.requestsEnded = true
+		s.endIfSpent()
+	})
+}
+
+// endIfSpent ends a stream that can never have anything more to send, after what it has queued. Some clients
+// never reset a stream, so it would keep its place under the limits on streams for as long as they stay connected.
+func (s *Stream) endIfSpent() {
+	if s.requestsEnded && len(s.watchers) == 0 && !s.leaving {
+		s.leaving = true
+		s.push(message{rare: &rarity{end: io.EOF}})
+	}
 }
 
 func (s *Stream) reply(response *pb.WatchResponse) {
@@ -219,4 +254,5 @@ func (w *watcher) cancel(response *pb.WatchResponse) {
 	response.Canceled = true
 	w.stream.reply(response)
 	w.stream.hub.remove(w)
+	w.stream.endIfSpent()
 }

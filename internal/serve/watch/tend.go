@@ -40,7 +40,13 @@ type Peer struct {
 // Tend keeps events flowing while the file is behind, by borrowing them from a
 // peer. When that is impossible too, it ends the streams, so that clients try
 // another replica. It cannot tell whether any is better off, so it serves those
-// that come back, and moves them ever more rarely. It returns when ctx ends.
+// that come back, and moves them ever more rarely.
+//
+// A client that is not known to resume may lose its watches with its stream. So it is kept while the
+// leader answers, since the log will bring its events. Once the replica is cut off, an error is better
+// for it than a silence that looks like no change.
+//
+// Tend returns when ctx ends.
 func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Duration) {
 	t := tender{hub: h, cluster: cluster, firstMove: moveAfter + 2*electionTimeout}
 	t.forHead, t.forParked = t.newReprieve(), t.newReprieve()
@@ -65,6 +71,7 @@ type tender struct {
 
 	firstMove, patience time.Duration
 	unserved            stopwatch // since the watchers last had all that they could, or were moved
+	heardLeader         bool      // in that time
 
 	moving    []*Stream // yet to be moved, moveShare at each check
 	moveShare int
@@ -105,12 +112,20 @@ func (t *tender) doze(ctx context.Context) {
 	}
 }
 
-func (t *tender) served() { t.unserved, t.patience, t.moving = startStopwatch(), t.firstMove, nil }
+func (t *tender) served() {
+	t.unserved, t.heardLeader = startStopwatch(), false
+	t.patience, t.moving = t.firstMove, nil
+}
 
 func (t *tender) failed() {
 	t.hub.borrowing.Store(false)
 	if t.unserved.read() >= t.patience {
-		t.hub.await(func() { t.moving = t.hub.movable() })
+		movable := t.hub.clientStreams
+		if t.heardLeader {
+			movable = t.hub.resumable
+		}
+		t.hub.await(func() { t.moving = movable() })
+		t.heardLeader = false
 		t.moveShare = max(len(t.moving)/moveSteps+1, leastMoved)
 		t.unserved, t.patience = startStopwatch(), min(2*t.patience, lastMove)
 	}
@@ -124,6 +139,7 @@ func (t *tender) failed() {
 // It borrows events even while the leader is too busy to say how far behind they are.
 func (t *tender) keepCurrent(ctx context.Context) bool {
 	index, unconfirmed := t.cluster.Committed()
+	t.heardLeader = t.heardLeader || unconfirmed == nil
 	if unconfirmed == nil && t.hub.fileReaches(index-min(index, farBehind), 0) && t.cluster.Applied(ctx, index, watchLag) {
 		return true
 	}

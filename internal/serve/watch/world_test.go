@@ -33,6 +33,7 @@ type world struct {
 	helpers [2]*member
 
 	leaderless, transferring atomic.Bool
+	noLoans                  atomic.Bool  // the leader gives an index, but no peer lends events
 	pause                    atomic.Int64 // how long the process is frozen in its next round, which then fails
 }
 
@@ -124,7 +125,7 @@ func (w *world) peer(p Peer) *member {
 func (w *world) UseLine(_ context.Context, to Peer, exchange func(Line) error) error {
 	peer := w.peer(to)
 	return overLine(newLender(peer.Pin), func() error {
-		if time.Sleep(time.Duration(peer.delay.Load())); peer.down.Load() {
+		if time.Sleep(time.Duration(peer.delay.Load())); peer.down.Load() || w.noLoans.Load() {
 			return errUnreachable
 		}
 		return nil

@@ -1,0 +1,42 @@
+package watch
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// Promises: api-5, api-6.
+func TestACutOffReplicaEndsEveryClientsStream(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.connectWithWindow(caller{simple: true}, 4)
+		c.watch(key("a"))
+		w.Do(put("other", "1"))
+		w.level(w.local)
+		w.cutOff(true)
+		time.Sleep(firstMove + 2*lagCheckInterval)
+		if !c.hasEnded() || !errors.Is(c.reason, ErrResume) {
+			w.t.Fatalf("the stream is open, or ended with %v", c.reason)
+		}
+		if len(c.responses) != 1 || (<-c.responses).Header.Revision != 2 {
+			w.t.Error("the watcher was not told where to resume")
+		}
+	})
+}
+
+// Promises: watch-4.
+func TestAClientThatMayNotResumeWaitsForTheLogWhileTheLeaderAnswers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.connect(nobody)
+		simple := w.connectAs(caller{simple: true})
+		simple.watch(key("a"))
+		w.Do(put("a", "1"))
+		w.noLoans.Store(true)
+		time.Sleep(2 * lastMove)
+		if !c.hasEnded() {
+			w.t.Error("a client that resumes was kept")
+		}
+		w.level(w.local)
+		simple.expect("2 PUT a=1")
+	})
+}
