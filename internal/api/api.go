@@ -177,6 +177,7 @@ func newServer(opts Options) *server {
 		observer:       observer{activity.NewLog(opts.Logger), opts.ClientCertAuth, opts.Replica.PinLocal},
 	}
 	s.withdrawals = newWithdrawals(s)
+	s.tokens.KeepHeld(s.streams.watchTokens)
 	return s
 }
 
@@ -197,8 +198,8 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	logins := newAuthService(s)
 	adminService{s, logins.gate}.register(registrar)
 	pb.RegisterAuthServer(registrar, logins)
-	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, postponeLogin(rpctypes.ErrGRPCRequestTooManyRequests))
-	registrar.CountApart(pb.Auth_Authenticate_FullMethodName) // each may wait for a hash
+	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, errTooManyLogins)
+	registrar.CountApart(pb.Auth_Authenticate_FullMethodName, token.MostLogins) // each may wait for a hash
 	s.registerLocks(registrar)
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s, lookouts: newLookouts()})
 }

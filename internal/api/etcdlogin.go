@@ -40,6 +40,11 @@ func (s authService) askEtcd(ctx context.Context, login *pb.InternalAuthenticate
 	if attempt, _, _ := s.beginLogin(ctx, login, pin); attempt.Held != "" {
 		return false, nil
 	}
+	leave, found := s.places.Take("")
+	if !found {
+		return false, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	defer leave()
 	err := s.gate.CheckBy(ctx, login.Name, func(ctx context.Context) (err error) {
 		accepted, err = s.replica.Migration().CheckLogin(ctx, login)
 		return err

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -49,5 +48,8 @@ func TestWaitingLoginsLeaveRoomForOtherCalls(t *testing.T) {
 	kv := pb.NewKVClient(n.Conn())
 	h.expect("a read", second(kv.Range(root, &pb.RangeRequest{Key: []byte("k")})), nil)
 	h.expect("a write", second(kv.Put(root, &pb.PutRequest{Key: []byte("k")})), nil)
-	knownbug.FailsAtTimes(t, second(pb.NewAuthClient(n.Conn()).Authenticate(root, &pb.AuthenticateRequest{Name: "root", Password: password})))
+	login := &pb.AuthenticateRequest{Name: "root", Password: password}
+	for range 20 {
+		h.expect("a login with a token", second(pb.NewAuthClient(n.Conn()).Authenticate(root, login)), nil)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/watch"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // streams knows every long-lived stream.
@@ -120,6 +121,19 @@ func (s *streams) snapshot() map[*rpc.Stream]lasting {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return maps.Clone(s.open)
+}
+
+// watchTokens returns the tokens of the streams that have a watcher.
+func (s *streams) watchTokens() (tokens []string) {
+	for call, stream := range s.snapshot() {
+		if stream.watches == nil || !stream.watches.Watching() {
+			continue
+		}
+		if credential := auth.Present(tokenOf(call), ""); credential.HasSession() {
+			tokens = append(tokens, credential.Token)
+		}
+	}
+	return tokens
 }
 
 // sendAway ends a stream of watches or keep-alives as a stop would. Others end by themselves.

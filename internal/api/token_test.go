@@ -131,43 +131,6 @@ func TestTokenExpiresWhileTheClusterIsStopped(t *testing.T) {
 	}
 }
 
-// Promises: access-7.
-func TestStreamsOpenNothingNewAfterTheirTokenButWatchesGoOn(t *testing.T) {
-	h := start(t, cluster.Options{Size: 1, Flags: shortTokens})
-	n := h.Node(0)
-	h.enableAuth(h.client(n))
-	root, machine := h.login("root", n), h.login("machine", n)
-	lease := &pb.LeaseKeepAliveRequest{ID: int64(must(machine.Grant(h.ctx, 600)).ID)}
-	token := h.loginOnce(n, "machine")
-	watches, renewals := must(pb.NewWatchClient(n.Conn()).Watch(token)), must(pb.NewLeaseClient(n.Conn()).LeaseKeepAlive(token))
-	h.expect("watch", errors.Join(watches.Send(watchRequest("mine/a")), second(watches.Recv())), nil)
-	h.expect("renew", errors.Join(renewals.Send(lease), second(renewals.Recv())), nil)
-	early := h.watch(machine, "mine/b")
-
-	h.outlastTokens(func() {
-		must(root.Put(h.ctx, "mine/a", "v"))
-		if got := must(watches.Recv()); len(got.Events) != 1 {
-			t.Fatalf("the open watch got %v", got)
-		}
-	})
-	must(root.UserGrantRole(h.ctx, "machine", "root")) // has the open watches checked again
-	h.expect("ask for another watch", watches.Send(watchRequest("mine/b")), nil)
-	if got := must(watches.Recv()); !got.Canceled || got.CancelReason != rpctypes.ErrGRPCInvalidAuthToken.Error() {
-		t.Errorf("a new watch on the old stream got %v", got)
-	}
-	h.expect("ask for another renewal", renewals.Send(lease), nil)
-	h.expect("renew on the old stream", second(renewals.Recv()), rpctypes.ErrInvalidAuthToken)
-
-	late := h.watch(machine, "mine/b") // the Go client has the password, and notices nothing
-	must(root.Put(h.ctx, "mine/b", "heard"))
-	h.expectValues(early, "heard")
-	h.expectValues(late, "heard")
-	must(root.Put(h.ctx, "mine/a", "v"))
-	if got := must(watches.Recv()); len(got.Events) != 1 {
-		t.Errorf("the open watch got %v", got)
-	}
-}
-
 // Promises: access-5.
 func TestLoginWorksOnAReplicaWhoseFileLacksItsSession(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true, WholeFiles: true, Flags: shortLog})

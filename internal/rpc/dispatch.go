@@ -119,9 +119,10 @@ func (s *Server) KeyReads(fullMethod string, is func(request []byte) bool) {
 // RefuseWith replaces Options.Refusal for a registered unary method.
 func (s *Server) RefuseWith(fullMethod string, err error) { s.unaryMethod(fullMethod).refusal = err }
 
-// CountApart gives a registered unary method an Options.MaxCalls of its own, so that its waiting calls keep out no others.
-func (s *Server) CountApart(fullMethod string) {
-	s.unaryMethod(fullMethod).running = &gauge{limit: s.calls.limit}
+// CountApart gives a registered unary method its own limit in place of Options.MaxCalls,
+// so that its waiting calls keep out no others.
+func (s *Server) CountApart(fullMethod string, limit int64) {
+	s.unaryMethod(fullMethod).running = &gauge{limit: limit}
 }
 
 // Writes marks a registered unary method whose calls clients do not repeat. A connection that is short of memory refuses

@@ -4,7 +4,6 @@ package scenarios
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/serve/read"
 )
 
@@ -46,7 +44,7 @@ func TestStartingReplicaKeepsAWatchWithATokenWaiting(t *testing.T) {
 }
 
 // npm's etcd3 resumes with the token that it had, so its open watches last only as long as their stream.
-func TestNewWatchWithAnExpiredTokenLeavesNodesOpenWatchesAlone(t *testing.T) {
+func TestNewWatchAfterAnIdleTTLLeavesNodesOpenWatchesAlone(t *testing.T) {
 	s := start(t, 1, "--auth-token-ttl=2")
 	n, ctx := s.Node(0), s.within(patience)
 	admin := s.as("", n)
@@ -72,9 +70,8 @@ func TestNewWatchWithAnExpiredTokenLeavesNodesOpenWatchesAlone(t *testing.T) {
 	_, err = s.as("root", n).Put(ctx, "k", "")
 	s.must(err)
 	if _, err = stream.Recv(); err != nil {
-		err = fmt.Errorf("the open watch ended: %w", err)
+		t.Errorf("the open watch ended: %v", err)
 	}
-	knownbug.FailsAtTimes(t, err)
 }
 
 // etcd's Go client does not send a refused write again, so a restart would fail it.

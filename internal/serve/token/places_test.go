@@ -1,0 +1,34 @@
+package token
+
+import "testing"
+
+// takeAll takes every place that a token can get.
+func takeAll(p *Places, token string) (leaves []func()) {
+	for {
+		leave, found := p.Take(token)
+		if !found {
+			return leaves
+		}
+		leaves = append(leaves, leave)
+	}
+}
+
+// Promises: access-10.
+func TestNeitherStrangersNorOneTokenTakeEveryPlace(t *testing.T) {
+	var p Places
+	for range 2 { // the second time shows that every place was given back
+		strangers := takeAll(&p, "")
+		if len(strangers) != sharedPlaces || !p.Full() {
+			t.Fatalf("strangers took %d places", len(strangers))
+		}
+		first, second := takeAll(&p, "first"), takeAll(&p, "second")
+		if len(first) != reservedPerToken || len(second) != reservedPerToken {
+			t.Fatalf("two tokens took %d and %d places", len(first), len(second))
+		}
+		for _, leaves := range [][]func(){strangers, first, second} {
+			for _, leave := range leaves {
+				leave()
+			}
+		}
+	}
+}
