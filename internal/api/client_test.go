@@ -182,8 +182,10 @@ func TestWatcherLeavesACutOffReplica(t *testing.T) {
 	h.expectValues(responses, "meanwhile")
 }
 
-// Nothing is better than this replica for either: one client knows no other, and one would not resume.
-func TestWatchersThatCannotMoveOutlastAPartition(t *testing.T) {
+// One client knows no other replica, and outlasts the partition. The other does not resume by itself, and is told to.
+//
+// Promises: api-6.
+func TestWatchersThatCannotMoveMissNothingInAPartition(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true})
 	alone, leader := h.follower(), must(h.Leader(h.ctx))
 	h.enableAuth(h.client(leader))
@@ -202,11 +204,13 @@ func TestWatchersThatCannotMoveOutlastAPartition(t *testing.T) {
 		t.Errorf("a login failed with %v, on which the client would give up its watches", err)
 	}
 	must(root.Put(h.ctx, "mine/a", "meanwhile"))
+	progress := must(plain.Recv())
+	if got, err := plain.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("a stream that does not resume got %v, %v", got, err)
+	}
 	h.Heal()
 	h.expectValues(responses, "meanwhile")
-	if got := must(plain.Recv()); len(got.Events) != 1 {
-		t.Errorf("a stream that does not resume got %v", got)
-	}
+	h.expectValues(h.watch(machine, "mine/a", clientv3.WithRev(progress.Header.Revision+1)), "meanwhile")
 }
 
 func TestWatchStartsAfterAWriteOnTheSameReplica(t *testing.T) {
