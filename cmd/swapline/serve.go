@@ -33,6 +33,9 @@ func (c *serveCommand) Run(ctx context.Context, command *kong.Context) error {
 	if c.Snapshot != "" && !c.Check {
 		return errors.New("--snapshot goes with --check: to start from a snapshot, use `swapline snapshot restore`")
 	}
+	if err := config.RefuseURL("--snapshot", c.Snapshot); err != nil {
+		return err
+	}
 	log := serviceLog()
 	defer log.Flush()
 	logger := c.Logger(log)

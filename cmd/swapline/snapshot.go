@@ -27,6 +27,8 @@ type snapshotFile struct {
 	SkipHashCheck bool   `help:"Accept a file without a right checksum at its end, such as one copied from a data directory."`
 }
 
+func (f snapshotFile) refuseURL() error { return config.RefuseURL("the backup or archive", f.File) }
+
 // lastState is for the commands that take a snapshot of etcd.
 type lastState struct {
 	LastStateOf string `placeholder:"DIR" help:"Fail unless the file has the last state of the stopped etcd member with this data directory."`
@@ -76,6 +78,9 @@ type snapshotRestoreCommand struct {
 }
 
 func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
+	if err := c.refuseURL(); err != nil {
+		return err
+	}
 	if c.MarkCompacted != (c.BumpRevision > 0) {
 		return errors.New("--bump-revision and --mark-compacted go together: give both, or neither")
 	}
@@ -111,6 +116,9 @@ type snapshotExportCommand struct {
 }
 
 func (c *snapshotExportCommand) Run(ctx context.Context) error {
+	if err := errors.Join(c.refuseURL(), config.RefuseURL("the target", c.Target)); err != nil {
+		return err
+	}
 	const etcdQuota = 2 << 30 // by default
 	var limits int
 	mark, size, err := backup.Export(ctx, c.File, c.Target, backup.Options{
@@ -136,6 +144,9 @@ type snapshotStatusCommand struct {
 }
 
 func (c *snapshotStatusCommand) Run(ctx context.Context) error {
+	if err := c.refuseURL(); err != nil {
+		return err
+	}
 	if c.isArchive() {
 		return c.describeArchive(ctx)
 	}

@@ -19,6 +19,9 @@ func (b Backup) checkArchive(dataDir string, role Membership) error {
 	if b.Archive == "" {
 		return nil
 	}
+	if err := RefuseURL("--archive", b.Archive); err != nil {
+		return err
+	}
 	if len(role.FollowPrefix) > 0 {
 		return errors.New("--archive needs every key, so it cannot go with --follow-prefix")
 	}
