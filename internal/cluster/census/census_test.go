@@ -41,8 +41,12 @@ func TestEndpointsAreTheNearestFitReadReplicas(t *testing.T) {
 		cards []Card
 		want  []uint64
 	}{
-		"its zone":           {[]Card{readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", false), readReplica(4, "b", true), voter}, []uint64{1, 2}},
-		"not itself":         {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(4, "b", true), voter}, []uint64{2}},
+		"its zone": {[]Card{
+			readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", false), readReplica(4, "b", true), readReplica(5, "a", true), voter,
+		}, []uint64{1, 2, 5}},
+		"filled up":          {[]Card{readReplica(1, "a", true), readReplica(2, "a", false), readReplica(4, "b", true), readReplica(5, "c", true), voter}, []uint64{1, 4, 5}},
+		"not by other keys":  {[]Card{readReplica(1, "a", true), {ID: 4, Zone: "b", ReadReplica: true, Fit: true, Prefixes: []string{"p"}}, voter}, []uint64{1}},
+		"not itself":         {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(4, "b", true), voter}, []uint64{2, 4}},
 		"another zone":       {[]Card{readReplica(1, "a", false), readReplica(4, "b", true), voter}, []uint64{4}},
 		"itself, not voters": {[]Card{readReplica(1, "a", false), voter}, []uint64{1}},
 	} {
@@ -71,6 +75,24 @@ func TestHostsShareALargeZoneEvenly(t *testing.T) {
 		if n := picks[card.ID]; n < 240 || n > 400 {
 			t.Errorf("replica %d has %d hosts, against a mean of 320", card.ID, n)
 		}
+	}
+}
+
+func TestASmallZoneIsFilledUpToThreeFromAllOthers(t *testing.T) {
+	cards := []Card{readReplica(1, "a", true), readReplica(2, "a", true)}
+	for id := range uint64(5) {
+		cards = append(cards, readReplica(id+3, "b", true))
+	}
+	c, fillers := among(cards...), map[uint64]bool{}
+	for host := range 200 {
+		ids := endpointIDs(t, c, fmt.Sprint(host))
+		if len(ids) != 3 || ids[0] != 1 || ids[1] != 2 {
+			t.Fatalf("host %d gets %v", host, ids)
+		}
+		fillers[ids[2]] = true
+	}
+	if len(fillers) != 5 {
+		t.Errorf("only %v fill up", fillers)
 	}
 }
 
@@ -130,7 +152,7 @@ func TestOnlyReplicasThatShareClientsAreEvenedOut(t *testing.T) {
 	}
 }
 
-func TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas(t *testing.T) {
+func TestSparesAreTheStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		at := func(url string, card Card) Card { card.ClientURLs = []string{url}; return card }
 		own := at("own", readReplica(1, "a", true))
@@ -148,7 +170,7 @@ func TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 		}
 		endpointIDs(t, c, "host")
 		expect([]Card{own, readReplica(7, "a", true)})
-		expect([]Card{own}, 2, 4)
+		expect([]Card{own}, 2, 4, 6)
 		time.Sleep(restartTime + time.Second)
 		expect([]Card{own}, 2)
 	})

@@ -9,32 +9,59 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// mostEndpoints bounds what one client is told, since etcd's keeps a connection to each endpoint.
-const mostEndpoints = 16
+const (
+	// leastEndpoints leave a client that syncs during one outage a way out of the next two.
+	leastEndpoints = 3
+	// mostEndpoints bounds what one client is told, since etcd's keeps a connection to each endpoint.
+	mostEndpoints = 16
+)
 
-// Endpoints returns the replicas that a client of this read replica should use: the fit read replicas with the same keys of its
-// zone, or else of any zone, or else this one. Of very many, a host always gets the same ones, and hosts differ.
+// Endpoints returns the replicas that a client of this read replica should use: the fit read replicas of its zone
+// that hold the same keys. Those of other zones fill a short list up. If none is fit, it returns this one.
+// Where there is a choice, a host always gets the same ones, and hosts differ.
+//
+// Voters never fill up. A client that synced with one would get the true membership, and stay with the voters for good.
 func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 	all, err := c.All(ctx)
 	if err != nil {
 		return nil, err
 	}
 	own := all[0]
-	chosen := slices.DeleteFunc(all, func(card Card) bool { return !card.Fit || !card.ReadReplica || !own.holdsSame(card) })
-	if slices.ContainsFunc(chosen, own.sharesClients) {
-		chosen = slices.DeleteFunc(chosen, func(card Card) bool { return !own.sharesClients(card) })
-	} else if len(chosen) == 0 {
+	var near, far []Card
+	for _, card := range all {
+		switch {
+		case !card.Fit || !own.canStandIn(card):
+		case card.Zone == own.Zone:
+			near = append(near, card)
+		default:
+			far = append(far, card)
+		}
+	}
+	chosen := drawFor(host, near, mostEndpoints)
+	if len(near) == 0 { // a whole zone's clients need more than the least
+		chosen = drawFor(host, far, mostEndpoints)
+	} else if len(near) < leastEndpoints {
+		chosen = append(chosen, drawFor(host, far, leastEndpoints-len(near))...)
+	}
+	if len(chosen) == 0 {
 		return []Card{own}, nil
 	}
-	draw := func(card Card) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(host), card.ID)) }
-	slices.SortFunc(chosen, func(a, b Card) int { return cmp.Compare(draw(a), draw(b)) })
-	chosen = chosen[:min(len(chosen), mostEndpoints)]
 	slices.SortFunc(chosen, func(a, b Card) int { return cmp.Compare(a.ID, b.ID) })
 	return chosen, nil
 }
 
-// Spares returns the other read replicas of this one's zone, which are starting or have lately stopped or crashed, if [Census.Endpoints]
-// has given a single replica. A client that kept just that one could not ask again once it is restarted in its turn.
+// canStandIn reports whether other is a read replica that holds the same keys.
+func (c Card) canStandIn(other Card) bool { return other.ReadReplica && c.holdsSame(other) }
+
+// drawFor returns up to count of the cards, which it reorders. One that comes or goes changes no other choice of the host's.
+func drawFor(host string, cards []Card, count int) []Card {
+	lot := func(card Card) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(host), card.ID)) }
+	slices.SortFunc(cards, func(a, b Card) int { return cmp.Compare(lot(a), lot(b)) })
+	return cards[:min(len(cards), count)]
+}
+
+// Spares returns the other read replicas that are starting or have lately stopped or crashed, if [Census.Endpoints]
+// has found just one in the whole cluster. A client that kept just that one could not ask again once it is restarted in its turn.
 // One that is unfit or silent for another reason is no spare, since it may take calls that it cannot serve.
 func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	if len(endpoints) != 1 {
@@ -45,12 +72,12 @@ func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	gone := slices.Concat(c.gone(present), c.hearsay.besides(present)) // an upstream forgets when it restarts
 	slices.SortStableFunc(gone, laterFirst)
 	gone = distinct(gone)
-	silent := slices.DeleteFunc(slices.Clone(gone), func(card Card) bool { return card.Stopping || !own.sharesClients(card) || card.isAmong(present) })
+	silent := slices.DeleteFunc(slices.Clone(gone), func(card Card) bool { return card.Stopping || !own.canStandIn(card) || card.isAmong(present) })
 	down := c.knocker.findDown(silent[:min(len(silent), mostEndpoints)])
 	for i, card := range distinct(slices.Concat(endpoints, present, gone)) {
 		restarting := card.Stopping || card.Starting && card.isAmong(present) || card.isAmong(down)
-		// An address can pass to a replica with another ID, zone or prefixes.
-		if i > 0 && restarting && own.sharesClients(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
+		// An address can pass to a replica with another ID or other prefixes.
+		if i > 0 && restarting && own.canStandIn(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
 			spares = append(spares, card)
 		}
 		for _, url := range card.ClientURLs {

@@ -26,7 +26,7 @@ const (
 
 // For down.go.
 const (
-	// knockLimit is the most that a dark machine of the same zone adds to a list of endpoints.
+	// knockLimit is the most that a dark machine adds to a list of endpoints.
 	knockLimit = 200 * time.Millisecond
 )
 
