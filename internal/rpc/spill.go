@@ -34,7 +34,7 @@ func (s *spills) write(message []byte) *spill {
 		return nil
 	}
 	f := &spill{size: len(message), of: s}
-	if total := s.bytes.Add(int64(f.size)); total <= int64(disk.Bavail)*disk.Bsize/(spareDisk+1) {
+	if total := s.bytes.Add(int64(f.size)); total <= int64(disk.Bavail)*disk.Frsize/(spareDisk+1) {
 		f.File, _ = os.OpenFile(s.dir, os.O_RDWR|unix.O_TMPFILE, 0o600) // on failure, so does the write
 	}
 	if _, err := f.Write(message); err != nil {
