@@ -184,6 +184,7 @@ func newServer(opts Options) *server {
 func (s *server) register(registrar *rpc.Server, opts Options) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
 	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
+	registrar.Reads(pb.KV_Range_FullMethodName)
 	s.takeSimpleWrites(registrar)
 	registrar.KeyReads(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
 	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })

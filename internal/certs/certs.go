@@ -4,11 +4,12 @@
 // Every handshake uses one complete, valid set of files: the newest that
 // loaded. A half-finished rotation therefore breaks nothing. A connection that
 // is already open keeps the certificates that it began with, and if it is tracked,
-// is closed once the files no longer admit the other end's.
+// is closed once the other end's has expired, or the files no longer admit it.
 package certs
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -48,6 +49,7 @@ type Store struct {
 	reloads  atomic.Uint64 // of any files that decide whom this side admits
 	// revoked is current's. A configuration must not hold it, since each open connection keeps its configuration.
 	revoked atomic.Pointer[revocations]
+	hold    atomic.Pointer[context.Context] // see Hold
 
 	mu      *sync.Mutex // shared across a Boundary
 	stamps  []stamp     // of the files that were last tried
@@ -66,7 +68,9 @@ type stamp struct {
 func Open(files Files, logger *slog.Logger) (*Store, error) {
 	files.ClientCert, files.ClientKey = cmp.Or(files.ClientCert, files.Cert), cmp.Or(files.ClientKey, files.Key)
 	s := &Store{files: files, logger: logger, mu: new(sync.Mutex)}
-	s.open.checked, s.open.unchecked = map[*tls.Conn]func(){}, map[*tls.Conn]func(){}
+	s.open.checked, s.open.unchecked = map[*tls.Conn]checkedConn{}, map[*tls.Conn]func(){}
+	s.open.firstExpiry = never
+	s.open.list, _ = stampOf(files.Revocations)
 	s.stamps = s.stat()
 	loaded, err := load(files, s.admit)
 	if err == nil {
@@ -144,10 +148,17 @@ func (s *Store) stat() []stamp {
 	f := s.files
 	var stamps []stamp
 	for _, path := range []string{f.Cert, f.Key, f.ClientCert, f.ClientKey, f.Authorities, f.Revocations} {
-		var info syscall.Stat_t
-		if path != "" && syscall.Stat(path, &info) == nil {
-			stamps = append(stamps, stamp{info.Ino, info.Size, info.Ctim})
+		if found, exists := stampOf(path); exists {
+			stamps = append(stamps, found)
 		}
 	}
 	return stamps
+}
+
+func stampOf(path string) (_ stamp, exists bool) {
+	var info syscall.Stat_t
+	if path == "" || syscall.Stat(path, &info) != nil {
+		return stamp{}, false
+	}
+	return stamp{info.Ino, info.Size, info.Ctim}, true
 }

@@ -37,8 +37,5 @@ func checkDates(path string, config *tls.Config) error {
 func (s *Store) Expiry() time.Time {
 	current := s.latest()
 	listening, dialling := current.server.Certificates[0].Leaf.NotAfter, current.client.Certificates[0].Leaf.NotAfter
-	if dialling.Before(listening) {
-		return dialling
-	}
-	return listening
+	return earlier(listening, dialling)
 }

@@ -12,18 +12,27 @@ import (
 // recheckEvery, with the time to read the files, is how long a connection stays open once they no longer admit its certificate.
 const recheckEvery = 250 * time.Millisecond
 
-// openConns are the connections that a Store checks again whenever it loads new files. One
-// timer serves them all. While the files stay as they are, an old connection costs nothing.
+// openConns are the connections that a Store checks again whenever it loads new files, and when their certificates
+// expire. One timer serves them all. Until one of those happens, an old connection costs nothing.
 type openConns struct {
-	mu        sync.Mutex
-	checked   map[*tls.Conn]func() // each with the function that closes it
-	unchecked map[*tls.Conn]func() // a handshake may have used files that are already out of date
-	reloads   uint64               // the Store's, when the checked were checked
-	scheduled bool
+	mu          sync.Mutex
+	checked     map[*tls.Conn]checkedConn
+	unchecked   map[*tls.Conn]func() // a handshake may have used files that are already out of date
+	reloads     uint64               // the Store's, when the checked were checked
+	firstExpiry time.Time            // none of the checked expires before it
+	scheduled   bool
+
+	// list is the revocation list's stamp as the last recheck began. Only rechecks use it.
+	list stamp
+}
+
+type checkedConn struct {
+	hangUp func()
+	expiry time.Time
 }
 
 // Track has hangUp called, once and from another goroutine, if the other end's certificate
-// is revoked or loses its authority. The handshake must be over. A nil Store tracks nothing.
+// expires, is revoked or loses its authority. The handshake must be over. A nil Store tracks nothing.
 func (s *Store) Track(conn *tls.Conn, hangUp func()) {
 	if s == nil || s.files.Authorities == "" && s.files.Revocations == "" {
 		return
@@ -64,17 +73,22 @@ func (s *Store) scheduleRecheck() {
 // recheck closes the connections that the newest files would not admit. It holds no
 // lock while it checks, as connections open and close under the same one.
 func (s *Store) recheck() {
+	release := s.holdIfListIsLate()
+	defer release()
 	s.refreshed()
 	due := s.open.due(s.reloads.Load())
 	current := s.latest() // at least as new as that count
 	var closed int
 	var reason error
 	for _, c := range due {
-		if err := current.stillAdmits(c.conn.ConnectionState()); err != nil {
-			closed, reason = closed+1, err
-			s.Forget(c.conn)
-			c.hangUp()
+		expiry, err := current.admitsUntil(c.conn.ConnectionState())
+		if err == nil {
+			s.open.noteExpiry(c.conn, expiry)
+			continue
 		}
+		closed, reason = closed+1, err
+		s.Forget(c.conn)
+		c.hangUp()
 	}
 	if closed > 0 {
 		s.logger.Warn("closed connections whose certificate is no longer accepted", "connections", closed, "error", reason)
@@ -86,28 +100,49 @@ type openConn struct {
 	hangUp func()
 }
 
-// due returns the new connections, or all if files have been loaded since the last call.
+// due returns the new connections and the expired ones, or all if files have been loaded since the last call.
 func (o *openConns) due(reloads uint64) (due []openConn) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if reloads != o.reloads {
-		o.reloads = reloads
-		for conn, hangUp := range o.checked {
-			due = append(due, openConn{conn, hangUp})
+	now, reloaded := time.Now(), reloads != o.reloads
+	if reloaded || now.After(o.firstExpiry) {
+		o.reloads, o.firstExpiry = reloads, never
+		for conn, c := range o.checked {
+			if reloaded || now.After(c.expiry) {
+				due = append(due, openConn{conn, c.hangUp})
+			} else {
+				o.firstExpiry = earlier(o.firstExpiry, c.expiry)
+			}
 		}
 	}
 	for conn, hangUp := range o.unchecked {
 		due = append(due, openConn{conn, hangUp})
-		o.checked[conn] = hangUp
+		o.checked[conn] = checkedConn{hangUp: hangUp}
 	}
 	o.unchecked = map[*tls.Conn]func(){}
 	return due
 }
 
-// stillAdmits repeats the checks of a handshake that depend on the files. It verifies no signature again.
-func (c *contents) stillAdmits(state tls.ConnectionState) error {
-	if c.authorities != nil && !c.vouchesFor(state.VerifiedChains) {
-		return fmt.Errorf("the authority of %q is no longer trusted", state.PeerCertificates[0].Subject.CommonName)
+// noteExpiry follows a check that a connection has passed, unless it has closed meanwhile.
+func (o *openConns) noteExpiry(conn *tls.Conn, expiry time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c, open := o.checked[conn]; open {
+		o.checked[conn] = checkedConn{c.hangUp, expiry}
+		o.firstExpiry = earlier(o.firstExpiry, expiry)
 	}
-	return c.client.VerifyConnection(state) // which is the same at both ends
 }
+
+// admitsUntil repeats the checks of a handshake that depend on the files or on the time. It verifies no signature again.
+func (c *contents) admitsUntil(state tls.ConnectionState) (expiry time.Time, _ error) {
+	if c.authorities != nil && !c.vouchesFor(state.VerifiedChains) {
+		return expiry, fmt.Errorf("the authority of %q is no longer trusted", nameOf(state))
+	}
+	expiry = c.expiryOf(state.VerifiedChains)
+	if time.Now().After(expiry) {
+		return expiry, fmt.Errorf("the certificate of %q, or its issuer's, expired at %s", nameOf(state), expiry.Format(time.RFC3339))
+	}
+	return expiry, c.client.VerifyConnection(state) // which is the same at both ends
+}
+
+func nameOf(state tls.ConnectionState) string { return state.PeerCertificates[0].Subject.CommonName }

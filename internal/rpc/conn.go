@@ -37,6 +37,7 @@ type conn struct {
 	mu         sync.Mutex
 	sock       socket
 	awaited    uint32 // epoll events
+	onHold     bool   // see held
 	phase      phase
 	phaseStart time.Time
 	moves      moves
@@ -77,6 +78,7 @@ type conn struct {
 	lastWrite    time.Time
 	ride         ride
 	ping         pingState
+	delivery     delivery
 
 	// Memory.
 	streamBytes int  // the sum of the streams' charges
@@ -123,7 +125,7 @@ var ourSettings = func() (payload []byte) {
 // unlock sends or schedules whatever was written under the lock, settles the
 // connection's account with the budget, and releases mu.
 func (c *conn) unlock() {
-	if c.out != nil && !c.inTurn && !c.flushDue && !c.ride.waiting {
+	if c.out != nil && !c.inTurn && !c.flushDue && !c.ride.waiting && !c.onHold {
 		c.flushNowOrSoon()
 	}
 	if !c.inTurn && !c.flushDue {
@@ -159,7 +161,7 @@ const fairTurns = 8
 
 // stalled reports whether the connection has sat on queued bytes for a whole sweep, and it is not the server that owes it a turn.
 func (c *conn) stalled() bool {
-	return c.wasCharged && c.inTransit() && c.moved < minProgress && !c.overdue()
+	return c.wasCharged && c.inTransit() && c.moved < minProgress && !c.onHold && !c.overdue()
 }
 
 // overdue reports whether the connection is ready for a turn, and has had too few in this sweep to be judged by them.
@@ -188,6 +190,8 @@ func (c *conn) tick(now time.Time) {
 		if now.Sub(c.phaseStart) > greetingTimeout {
 			c.close()
 		}
+	case c.wentDark(now):
+		c.close()
 	default:
 		c.tickPings(now)
 	}
@@ -228,9 +232,22 @@ func (c *conn) fail(code http2.ErrCode) {
 // everything. Closing outright could reset it and discard those last bytes.
 func (c *conn) finishIfDone() {
 	done := c.phase == closing || c.phase == draining && c.streams.count == 0
-	if done && c.out == nil && len(c.sock.unsent) == 0 {
+	if !done || c.out != nil || len(c.sock.unsent) > 0 {
+		return
+	}
+	c.enter(closing)
+	c.sendCloseNotify()
+	if len(c.sock.unsent) == 0 { // or else the next flush comes back here
 		c.enter(halfShut)
 		c.sock.fd.closeWrite()
+	}
+}
+
+// sendCloseNotify tells a TLS client that nothing follows. OpenSSL reports an end
+// without it as an error. It is sent only once, and never after part of a record.
+func (c *conn) sendCloseNotify() {
+	if c.tls != nil && len(c.sock.unsent) == 0 {
+		_ = c.tls.CloseWrite() // the socket keeps a failure
 	}
 }
 
@@ -247,6 +264,7 @@ func (c *conn) close() {
 	}
 	c.phase = closed
 	c.dropStreams()
+	c.sendCloseNotify()
 	c.out, c.partial, c.block, c.sock.unsent = nil, nil, nil, nil
 	c.sock.err = net.ErrClosed
 	c.sock.fd.close()

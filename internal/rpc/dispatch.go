@@ -30,6 +30,7 @@ type method struct {
 	screen    func(request []byte) error
 	refusal   error
 	writes    bool
+	reads     bool
 	stats     *methodStats
 }
 
@@ -128,6 +129,10 @@ func (s *Server) CountApart(fullMethod string, limit int64) {
 // Writes marks a registered unary method whose calls clients do not repeat. A connection that is short of memory refuses
 // those with a status. It resets the others, which clients report as Unavailable: that does not say that a call had no effect.
 func (s *Server) Writes(fullMethod string) { s.unaryMethod(fullMethod).writes = true }
+
+// Reads marks a registered unary method that has no effect. A reply that is ready only after the call's deadline is
+// replaced by DeadlineExceeded. Other methods keep theirs, since a client may send a call again after that code.
+func (s *Server) Reads(fullMethod string) { s.unaryMethod(fullMethod).reads = true }
 
 // Renewals puts a registered streaming method in the class [admit.Renewal].
 func (s *Server) Renewals(fullMethod string) { s.methods[fullMethod].class = admit.Renewal }
@@ -259,6 +264,10 @@ func (t *handlerTask) Run() {
 	}
 	request := s.request
 	s.request = nil
+	if s.pastDeadline() {
+		s.reply(nil, context.DeadlineExceeded, false)
+		return
+	}
 	decode := func(value any) error { return s.decode(request, value) }
 	reply, err := s.method.unary(s.method.service, s.Context(), decode, nil)
 	s.reply(reply, err, false)

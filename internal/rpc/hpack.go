@@ -34,6 +34,17 @@ type headerTable struct {
 	ring          []tableEntry // its length is a power of two
 	oldest, count int
 	size, limit   int
+	// lowered is set once the client has acknowledged headerTableSize. Its table may stay
+	// as it is, since nginx and others never announce a new size, but it may not ask for more.
+	lowered bool
+}
+
+// largest returns the highest limit that the client may ask for.
+func (t *headerTable) largest() int {
+	if t.lowered {
+		return headerTableSize
+	}
+	return defaultTableSize
 }
 
 func (t *headerTable) slot(i int) *tableEntry { return &t.ring[(t.oldest+i)&(len(t.ring)-1)] }
@@ -83,7 +94,7 @@ func (t *headerTable) decode(block []byte, p *parser) error {
 			e, ok = t.literal(&r, 6)
 			t.add(e)
 		case first&0x20 != 0: // a new size for the table
-			if t.limit = r.number(5); r.bad || sawField || t.limit > defaultTableSize {
+			if t.limit = r.number(5); r.bad || sawField || t.limit > t.largest() {
 				return errBadHeaderBlock
 			}
 			t.evictTo(t.limit)

@@ -69,7 +69,7 @@ func (c *conn) prefetch() {
 func (c *conn) takeTurn(p *parser) {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.phase == closed {
+	if c.phase == closed || c.held() {
 		return
 	}
 	c.parser, c.inTurn = p, true
@@ -303,6 +303,7 @@ func (c *conn) onReset(f *http2.RSTStreamFrame) error {
 
 func (c *conn) onSettings(f *http2.SettingsFrame) error {
 	if f.IsAck() {
+		c.headers.lowered = true
 		return nil
 	}
 	c.greeted = true

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/memory"
@@ -23,6 +24,13 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	}
 	if md == nil {
 		c.writeReset(block.stream, http2.ErrCodeProtocol)
+		return
+	}
+	if refusal := c.server.httpRefusal(r, md); refusal != nil {
+		c.writeHeaders(block.stream, refusal, http2.FlagHeadersEndStream)
+		if !block.endStream {
+			c.writeReset(block.stream, http2.ErrCodeNo)
+		}
 		return
 	}
 	short := !c.affords(0)
@@ -56,6 +64,18 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 	s.startIfStreaming()
 }
 
+// httpRefusal returns the response to a request that is half gRPC, or nil. Its sender
+// may know nothing of gRPC, and would take the usual status of 200 for a success.
+func (s *Server) httpRefusal(r request, md *metadataSet) []byte {
+	switch {
+	case md.grpc && r.verb != http.MethodPost:
+		return notAPost
+	case !md.grpc && s.methods[r.path] != nil:
+		return wrongContentType
+	}
+	return nil
+}
+
 func (s *Server) isWrite(fullMethod string) bool {
 	m := s.methods[fullMethod]
 	return m != nil && m.writes
@@ -80,10 +100,8 @@ func (s *Stream) route(r request) error {
 		return status.Errorf(codes.Unimplemented, "unknown method %.200q", r.path)
 	}
 	s.conn.tally.of(s.method).started++
-	if r.verb != http.MethodPost {
-		return status.Error(codes.Internal, "rpc: a gRPC request must be a POST")
-	}
 	if e := s.metadata.encoding; e != "" && e != "identity" && e != "gzip" {
+		s.trailer = metadata.Pairs("grpc-accept-encoding", "gzip")
 		return status.Errorf(codes.Unimplemented, "rpc: unknown compression %.40q; use gzip", e)
 	}
 	if r.timeout != "" {

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -55,7 +54,7 @@ func (s *Server) Call(caller *Caller, fullMethod string) (LocalCall, error) {
 	stream.eager.Store(true) // a goroutine waits for it, so gathering would save no wake-up
 	call := LocalCall{stream}
 	call.asPoller(func() {
-		if err := stream.route(request{verb: http.MethodPost, path: fullMethod}); err != nil {
+		if err := stream.route(request{path: fullMethod}); err != nil {
 			stream.end(err)
 		}
 		stream.startIfStreaming()

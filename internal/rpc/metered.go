@@ -45,6 +45,9 @@ func Written(request context.Context) int64 {
 
 func (c *countedConn) Write(p []byte) (written int, _ error) {
 	for part := range slices.Chunk(p, minProgress) {
+		if !c.awaitHold() {
+			return written, net.ErrClosed
+		}
 		n, err := c.Conn.Write(part)
 		c.written.Add(int64(n))
 		if written += n; err != nil {

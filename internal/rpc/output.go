@@ -127,7 +127,7 @@ func (f *lateFlush) Run() {
 func (c *conn) flush() {
 	c.flushDue = false
 	c.tally.publish()
-	if c.phase == closed {
+	if c.phase == closed || c.held() {
 		return
 	}
 	c.sock.retry()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +31,7 @@ type descriptor interface {
 // socket makes a descriptor into a connection that never blocks, for TLS to
 // run over. Write keeps what the kernel has no room for.
 type socket struct {
-	net.Conn      // nil: after its handshake, crypto/tls only reads and writes
+	net.Conn      // nil: after its handshake, crypto/tls uses only the methods below
 	fd            descriptor
 	remote, local net.Addr
 	unsent        []byte
@@ -60,6 +61,9 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.unsent = append(s.unsent, p[n:]...)
 	return len(p), nil
 }
+
+// SetWriteDeadline has nothing to do, since no write waits.
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
 
 // retry offers the unsent bytes to the kernel again.
 func (s *socket) retry() {

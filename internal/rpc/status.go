@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,16 @@ var (
 	}
 	plainHeaders = encodeFields(grpcResponse)
 	okTrailers   = encodeFields(statusFields(nil))
+)
+
+// The whole responses to requests that are not quite gRPC.
+var (
+	notAPost = encodeFields(
+		[]hpack.HeaderField{{Name: ":status", Value: "405"}, {Name: "allow", Value: "POST"}},
+		statusFields(status.New(codes.Internal, "rpc: a gRPC request must be a POST")))
+	wrongContentType = encodeFields(
+		[]hpack.HeaderField{{Name: ":status", Value: "415"}},
+		statusFields(status.New(codes.InvalidArgument, "rpc: the content type must be application/grpc")))
 )
 
 // encodeFields encodes a header block that uses no dynamic table, so that it

@@ -15,6 +15,12 @@ const (
 	absence = 350 * time.Millisecond
 )
 
+// For dark.go.
+const (
+	// A client that answers nothing is dropped after one to two darkTimes. etcd waits for one.
+	darkTime = 20 * time.Second
+)
+
 // For dismiss.go.
 const (
 	// earlyCallWait is how long a dismissed server waits for a call that was sent with the preface.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"sync/atomic"
@@ -16,6 +17,8 @@ type Tracker interface {
 	Track(conn *tls.Conn, hangUp func())
 	// Forget is called when the connection closes.
 	Forget(conn *tls.Conn)
+	// Hold returns nil, or a context until whose end no connection may be served. Each read and write asks, so it must be quick.
+	Hold() context.Context
 }
 
 const http1Protocol = "http/1.1"
@@ -68,6 +71,7 @@ func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
 		return s.adopt(accepted, secure, from.Tracker)
 	}
 	if from.Tracker != nil {
+		accepted.tracker = from.Tracker
 		accepted.forget = func() { from.Tracker.Forget(secure) }
 		from.Tracker.Track(secure, func() { accepted.Close() })
 	}

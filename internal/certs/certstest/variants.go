@@ -11,11 +11,23 @@ import (
 // CrossSign returns an issuer with its name and key as they are, but signed by p.
 func (p Pair) CrossSign(t testing.TB, issuer Pair) Pair { return p.signAgain(t, issuer, *issuer.Leaf) }
 
+// Renew returns an authority with its name and key as they are, but for an hour from now.
+func (p Pair) Renew(t testing.TB) Pair {
+	template := *p.Leaf
+	template.NotAfter = time.Now().Add(time.Hour)
+	return p.signAgain(t, p, template)
+}
+
 // IssueExpired is Issue for a certificate whose time is over.
 func (p Pair) IssueExpired(t testing.TB, name string) Pair {
+	return p.IssueUntil(t, name, time.Now().Add(-time.Minute))
+}
+
+// IssueUntil is Issue for a certificate that expires at a given time.
+func (p Pair) IssueUntil(t testing.TB, name string, expiry time.Time) Pair {
 	issued := p.Issue(t, name)
 	template := *issued.Leaf
-	template.NotAfter = time.Now().Add(-time.Minute)
+	template.NotAfter = expiry
 	return p.signAgain(t, issued, template)
 }
 

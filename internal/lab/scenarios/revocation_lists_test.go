@@ -19,13 +19,13 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A fleet's connections are of all ages, and its revocation list is published again and again.
@@ -74,30 +74,45 @@ func TestOpenConnectionsKeepNoReplacedRevocationList(t *testing.T) {
 	}
 }
 
+// revocationTime is the promised 2 s, and some for the test.
+const revocationTime = 2500 * time.Millisecond
+
 func TestRevocationInAHugeListClosesItsConnectionInTime(t *testing.T) {
-	if err := revokeInAHugeList(t, func(*stage) {}); err != nil {
-		t.Error(err)
+	s, client, revoke := prepareHugeList(t)
+	revoke()
+	if !client.ActiveConnection().WaitForStateChange(s.within(revocationTime), connectivity.Ready) {
+		t.Errorf("the connection was still open after %v", revocationTime)
 	}
 }
 
-// The replica runs for a fiftieth of the time.
-func TestRevocationInAHugeListClosesItsConnectionInTimeOnAStarvedReplica(t *testing.T) {
-	knownbug.FailsAtTimes(t, revokeInAHugeList(t, func(s *stage) {
-		var starving sync.WaitGroup
-		t.Cleanup(starving.Wait)
-		starving.Go(func() {
-			for ; t.Context().Err() == nil; time.Sleep(2 * time.Millisecond) {
-				s.Node(0).Pause()
-				time.Sleep(100 * time.Millisecond)
-				s.Node(0).Resume()
-			}
-		})
-	}))
+// The replica runs for a fiftieth of the time, so it cannot read the list in time.
+func TestRevocationInAHugeListStopsCallsInTimeOnAStarvedReplica(t *testing.T) {
+	s, client, revoke := prepareHugeList(t)
+	var starving sync.WaitGroup
+	defer starving.Wait()
+	starved := s.within(2 * revocationTime)
+	starving.Go(func() {
+		for ; starved.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			s.Node(0).Pause()
+			time.Sleep(100 * time.Millisecond)
+			s.Node(0).Resume()
+		}
+	})
+	revoke()
+	time.Sleep(revocationTime)
+	read := &pb.RangeRequest{Key: []byte("k"), Serializable: true}
+	reply, err := pb.NewKVClient(client.ActiveConnection()).Range(s.within(patience), read)
+	if err == nil {
+		t.Errorf("%v after its revocation, a client's call got %v", revocationTime, reply)
+	}
+	if !client.ActiveConnection().WaitForStateChange(s.within(patience), connectivity.Ready) {
+		t.Error("the connection stayed open")
+	}
 }
 
-// revokeInAHugeList calls before just ahead of the revocation, and returns an error if the connection closes late.
-func revokeInAHugeList(t *testing.T, before func(*stage)) error {
-	const entries, promised = 1_500_000, 2500 * time.Millisecond
+// prepareHugeList connects a client, and returns a function that revokes it by a list that takes long to read.
+func prepareHugeList(t *testing.T) (_ *stage, _ *clientv3.Client, revoke func()) {
+	const entries = 1_500_000
 	authority := certstest.Authority(t, "clients")
 	machine, list := authority.Issue(t, "machine"), authority.Revoke(t)
 	s := newStage(t, cluster.Options{Size: 1, TLS: true, Flags: []string{"--trusted-ca-file=" + authority.CertFile, "--client-crl-file=" + list}})
@@ -109,15 +124,7 @@ func revokeInAHugeList(t *testing.T, before func(*stage)) error {
 		_, err := client.Get(s.within(patience), "k")
 		return err
 	})
-
-	before(s)
-	s.must(os.Rename(list+".new", list))
-	began := time.Now()
-	defer func() { t.Log("it took", time.Since(began)) }()
-	if !client.ActiveConnection().WaitForStateChange(s.within(promised), connectivity.Ready) {
-		return fmt.Errorf("the connection was still open after %v", promised)
-	}
-	return nil
+	return s, client, func() { s.must(os.Rename(list+".new", list)) }
 }
 
 // padded returns the list at path in DER form, with so many more entries.
