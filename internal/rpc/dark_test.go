@@ -29,7 +29,7 @@ func TestADarkClientIsDroppedAndOneThatOnlyStopsReadingIsKept(t *testing.T) {
 	f := start(t, setup{})
 	slow := f.raw(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
 	_ = slow.framer.WriteWindowUpdate(0, 1<<30)
-	slow.call(unaryPath, asking(32<<20))
+	slow.call(unaryPath, asking(2<<20))
 	waittest.Until(t, "the slow client's window to close", func() (shut bool) {
 		f.eachConn(func(c *conn) {
 			shut = must(unix.GetsockoptTCPInfo(c.sock.fd.(*polledFD).fd, unix.IPPROTO_TCP, unix.TCP_INFO)).Snd_wnd == 0
