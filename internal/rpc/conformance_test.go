@@ -59,10 +59,11 @@ func (c *rawClient) callWithin(timeout string) (status string) {
 }
 
 func TestACallPastItsDeadlineIsNotStarted(t *testing.T) {
-	f := start(t, setup{service: service{unary: func(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
+	handler := func(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
 		t.Error("the handler ran")
 		return &testpb.SimpleResponse{}, nil
-	}}})
+	}
+	f := start(t, setup{service: service{unary: handler}})
 	if got := f.raw().callWithin("1n"); got != "4" {
 		t.Errorf("got status %s", got)
 	}

@@ -40,7 +40,8 @@ func (c *conn) awaitOnly(events uint32) {
 	}
 }
 
-// awaitHold is for HTTP/1. It returns false if the connection is closed, as it is after a hold that has found it revoked.
+// awaitHold is for HTTP/1. It returns false if the connection is closed,
+// as it is after a hold that has found it revoked.
 func (c *countedConn) awaitHold() bool {
 	if c.tracker == nil {
 		return true

@@ -94,7 +94,8 @@ func (t *headerTable) decode(block []byte, p *parser) error {
 			e, ok = t.literal(&r, 6)
 			t.add(e)
 		case first&0x20 != 0: // a new size for the table
-			if t.limit = r.number(5); r.bad || sawField || t.limit > t.largest() {
+			t.limit = r.number(5)
+			if r.bad || sawField || t.limit > t.largest() {
 				return errBadHeaderBlock
 			}
 			t.evictTo(t.limit)

@@ -17,7 +17,8 @@ type Tracker interface {
 	Track(conn *tls.Conn, hangUp func())
 	// Forget is called when the connection closes.
 	Forget(conn *tls.Conn)
-	// Hold returns nil, or a context until whose end no connection may be served. Each read and write asks, so it must be quick.
+	// Hold returns nil, or a context until whose end no connection may be served.
+	// Each read and write asks, so it must be quick.
 	Hold() context.Context
 }
 

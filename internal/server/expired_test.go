@@ -54,7 +54,8 @@ func TestExpiredPeerLosesItsOpenConnectionsUntilItIsRenewed(t *testing.T) {
 	brief := authority.IssueUntil(t, "brief", time.Now().Add(8*time.Second))
 	for i, pair := range []certstest.Pair{authority.Issue(t, "kept"), brief} {
 		check(t, c.Node(i).StartWith([]string{
-			"--peer-cert-file", pair.CertFile, "--peer-key-file", pair.KeyFile, "--peer-trusted-ca-file", certstest.Bundle(t, authority),
+			"--peer-cert-file", pair.CertFile, "--peer-key-file", pair.KeyFile,
+			"--peer-trusted-ca-file", certstest.Bundle(t, authority),
 		}, nil))
 	}
 	put := func() error {

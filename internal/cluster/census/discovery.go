@@ -61,8 +61,8 @@ func drawFor(host string, cards []Card, count int) []Card {
 }
 
 // Spares returns the other read replicas that are starting or have lately stopped or crashed, if [Census.Endpoints]
-// has found just one in the whole cluster. A client that kept just that one could not ask again once it is restarted in its turn.
-// One that is unfit or silent for another reason is no spare, since it may take calls that it cannot serve.
+// has found just one in the whole cluster. A client that kept just that one could not ask again once it is restarted
+// in its turn. One that is unfit or silent for another reason is no spare: it may take calls that it cannot serve.
 func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	if len(endpoints) != 1 {
 		return nil
@@ -72,12 +72,15 @@ func (c *Census) Spares(endpoints []Card) (spares []Card) {
 	gone := slices.Concat(c.gone(present), c.hearsay.besides(present)) // an upstream forgets when it restarts
 	slices.SortStableFunc(gone, laterFirst)
 	gone = distinct(gone)
-	silent := slices.DeleteFunc(slices.Clone(gone), func(card Card) bool { return card.Stopping || !own.canStandIn(card) || card.isAmong(present) })
+	silent := slices.DeleteFunc(slices.Clone(gone), func(card Card) bool {
+		return card.Stopping || !own.canStandIn(card) || card.isAmong(present)
+	})
 	down := c.knocker.findDown(silent[:min(len(silent), mostEndpoints)])
 	for i, card := range distinct(slices.Concat(endpoints, present, gone)) {
 		restarting := card.Stopping || card.Starting && card.isAmong(present) || card.isAmong(down)
 		// An address can pass to a replica with another ID or other prefixes.
-		if i > 0 && restarting && own.canStandIn(card) && !slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] }) {
+		reused := slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] })
+		if i > 0 && restarting && own.canStandIn(card) && !reused {
 			spares = append(spares, card)
 		}
 		for _, url := range card.ClientURLs {

@@ -125,7 +125,8 @@ func (w *world) peer(p Peer) *member {
 func (w *world) UseLine(_ context.Context, to Peer, exchange func(Line) error) error {
 	peer := w.peer(to)
 	return overLine(newLender(peer.Pin), func() error {
-		if time.Sleep(time.Duration(peer.delay.Load())); peer.down.Load() || w.noLoans.Load() {
+		time.Sleep(time.Duration(peer.delay.Load()))
+		if peer.down.Load() || w.noLoans.Load() {
 			return errUnreachable
 		}
 		return nil
