@@ -133,14 +133,16 @@ func (o *openConns) noteExpiry(conn *tls.Conn, expiry time.Time) {
 	}
 }
 
-// admitsUntil repeats the checks of a handshake that depend on the files or on the time. It verifies no signature again.
+// admitsUntil repeats the checks of a handshake that depend on the files or on the time.
+// It verifies no signature again.
 func (c *contents) admitsUntil(state tls.ConnectionState) (expiry time.Time, _ error) {
 	if c.authorities != nil && !c.vouchesFor(state.VerifiedChains) {
 		return expiry, fmt.Errorf("the authority of %q is no longer trusted", nameOf(state))
 	}
 	expiry = c.expiryOf(state.VerifiedChains)
 	if time.Now().After(expiry) {
-		return expiry, fmt.Errorf("the certificate of %q, or its issuer's, expired at %s", nameOf(state), expiry.Format(time.RFC3339))
+		date := expiry.Format(time.RFC3339)
+		return expiry, fmt.Errorf("the certificate of %q, or its issuer's, expired at %s", nameOf(state), date)
 	}
 	return expiry, c.client.VerifyConnection(state) // which is the same at both ends
 }

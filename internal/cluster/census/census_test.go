@@ -37,18 +37,20 @@ func endpointIDs(t *testing.T, c *Census, host string) (ids []uint64) {
 
 func TestEndpointsAreTheNearestFitReadReplicas(t *testing.T) {
 	voter := Card{ID: 9, Zone: "a", Fit: true}
+	partial := Card{ID: 7, Zone: "b", ReadReplica: true, Fit: true, Prefixes: []string{"p"}}
+	a1, a2, a3 := readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", true)
+	b4, a5, c6 := readReplica(4, "b", true), readReplica(5, "a", true), readReplica(6, "c", true)
+	unfit := func(card Card) Card { return readReplica(card.ID, card.Zone, false) }
 	for name, c := range map[string]struct {
 		cards []Card
 		want  []uint64
 	}{
-		"its zone": {[]Card{
-			readReplica(1, "a", true), readReplica(2, "a", true), readReplica(3, "a", false), readReplica(4, "b", true), readReplica(5, "a", true), voter,
-		}, []uint64{1, 2, 5}},
-		"filled up":          {[]Card{readReplica(1, "a", true), readReplica(2, "a", false), readReplica(4, "b", true), readReplica(5, "c", true), voter}, []uint64{1, 4, 5}},
-		"not by other keys":  {[]Card{readReplica(1, "a", true), {ID: 4, Zone: "b", ReadReplica: true, Fit: true, Prefixes: []string{"p"}}, voter}, []uint64{1}},
-		"not itself":         {[]Card{readReplica(1, "a", false), readReplica(2, "a", true), readReplica(4, "b", true), voter}, []uint64{2, 4}},
-		"another zone":       {[]Card{readReplica(1, "a", false), readReplica(4, "b", true), voter}, []uint64{4}},
-		"itself, not voters": {[]Card{readReplica(1, "a", false), voter}, []uint64{1}},
+		"its zone":           {[]Card{a1, a2, unfit(a3), b4, a5, voter}, []uint64{1, 2, 5}},
+		"filled up":          {[]Card{a1, unfit(a2), b4, c6, voter}, []uint64{1, 4, 6}},
+		"not by other keys":  {[]Card{a1, partial, voter}, []uint64{1}},
+		"not itself":         {[]Card{unfit(a1), a2, b4, voter}, []uint64{2, 4}},
+		"another zone":       {[]Card{unfit(a1), b4, voter}, []uint64{4}},
+		"itself, not voters": {[]Card{unfit(a1), voter}, []uint64{1}},
 	} {
 		if got := endpointIDs(t, among(c.cards...), "host"); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

@@ -53,7 +53,8 @@ func (c *Census) Endpoints(ctx context.Context, host string) ([]Card, error) {
 // canStandIn reports whether other is a read replica that holds the same keys.
 func (c Card) canStandIn(other Card) bool { return other.ReadReplica && c.holdsSame(other) }
 
-// drawFor returns up to count of the cards, which it reorders. One that comes or goes changes no other choice of the host's.
+// drawFor returns up to count of the cards, which it reorders.
+// One that comes or goes changes no other choice of the host's.
 func drawFor(host string, cards []Card, count int) []Card {
 	lot := func(card Card) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(host), card.ID)) }
 	slices.SortFunc(cards, func(a, b Card) int { return cmp.Compare(lot(a), lot(b)) })
