@@ -23,7 +23,7 @@ func Subject(method string, head []byte) (key, end []byte) {
 		return field(head, keyField), field(head, rangeEndField)
 	case pb.KV_Put_FullMethodName, "/v3lockpb.Lock/Lock", "/v3electionpb.Election/Campaign":
 		return field(head, keyField), nil
-	case pb.KV_Txn_FullMethodName:
+	case pb.KV_Txn_FullMethodName, "/swapline.Admin/ExtendedTxn":
 		if compare := field(head, compareField); compare != nil {
 			return field(compare, comparedKeyField), nil
 		}

@@ -79,6 +79,9 @@ func declarationOf(method string) protoreflect.MethodDescriptor {
 }
 
 func (w way) request() proto.Message {
+	if w.method == admin.ExtendedTxnPath { // the one call of Swapline's own that carries a message of etcd's
+		return filled(declarationOf(pb.KV_Txn_FullMethodName).Input())
+	}
 	if declared := declarationOf(w.method); declared != nil {
 		return filled(declared.Input())
 	}

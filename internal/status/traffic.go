@@ -11,7 +11,7 @@ import (
 // latencyMetric is the histogram of client requests, by method.
 const latencyMetric = "grpc_server_handling_seconds"
 
-var writeMethods = []string{"Put", "DeleteRange", "Txn", "LeaseGrant", "LeaseRevoke"}
+var writeMethods = []string{"Put", "DeleteRange", "Txn", "ExtendedTxn", "LeaseGrant", "LeaseRevoke"}
 
 // Traffic counts a replica's client requests since it started. The page plots
 // the difference between one Traffic and the next.
