@@ -1,6 +1,6 @@
 # A restarted voter proves its disk
 
-**Status:** current.
+**Status:** current, but for the quorum and the seal. Those have been replaced by [prove, or wait for everyone](prove-or-wait-for-everyone.md) and [two counters](two-counters.md).
 
 ## The problem
 
