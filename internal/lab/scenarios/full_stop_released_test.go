@@ -7,6 +7,7 @@ package scenarios
 import (
 	"errors"
 	"maps"
+	"path/filepath"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -240,4 +241,33 @@ func TestFullStopKeepsUsersAndLeases(t *testing.T) {
 		m.neverDiffered(m.Nodes()...)
 		m.neverDoubted(m.Nodes()...)
 	})
+}
+
+// The archive then holds entries of versions 4, 5 and 6, and the partial replica is told of each rise by a delta.
+//
+// Promises: upgrade-3.
+func TestFullStopKeepsAnArchiveAndAPartialReplica(t *testing.T) {
+	m := startBuild(t, clustertest.FourthRelease(t), 1)
+	voter := m.Node(0)
+	a := archiving{stage: m.stage, dir: filepath.Join(t.ArtifactDir(), "archive"), reader: m.addReader()}
+	partial, err := m.AddPartialReplica("in/")
+	m.must(err)
+	m.must(a.reader.Terminate(m.within(patience)))
+	m.startWith(a.reader, "--archive="+a.dir)
+	a.archived(m.put(voter, "in/before", "1"))
+	m.expect("in/before", "1", partial)
+
+	a.reader.Kill()
+	m.upgradeTogether(voter, partial)
+	m.builds.Store(a.reader.Index, m.current)
+	m.startWith(a.reader, "--archive="+a.dir)
+	m.awaitVersion(compat.Newest, m.Nodes()...)
+	last := m.put(voter, "in/after", "2")
+	if spans := a.archived(last); len(spans) != 1 {
+		t.Errorf("the archive has a gap: %+v", spans)
+	}
+	a.restored(last)
+	m.expect("in/before", "1", partial)
+	m.expect("in/after", "2", partial)
+	m.neverDoubted(m.Nodes()...)
 }

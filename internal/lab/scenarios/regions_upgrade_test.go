@@ -21,12 +21,21 @@ import (
 func startWithUpgradedStandby(t *testing.T, upgraded *atomic.Bool) *regions {
 	t.Helper()
 	released, current := clustertest.FifthRelease(t), clustertest.Binary(t)
-	s := startRegionsWith(t, cluster.Options{Size: 3, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"}, NodeEnv: func(index int) []string {
+	return startTwoBuilds(t, func(index int) string {
 		if index < 3 && !upgraded.Load() {
-			return []string{"BUILD=" + released}
+			return released
 		}
-		return []string{"BUILD=" + current}
-	}})
+		return current
+	})
+}
+
+// startTwoBuilds runs east, and west as its standby. Each node runs the build that buildOf gives at its start.
+func startTwoBuilds(t *testing.T, buildOf func(index int) string) *regions {
+	t.Helper()
+	s := startRegionsWith(t, cluster.Options{
+		Size: 3, Command: []string{"sh", "-c", `exec "$BUILD" serve "$@"`, "sh"},
+		NodeEnv: func(index int) []string { return []string{"BUILD=" + buildOf(index)} },
+	})
 	s.region(s.east, "register", "west", "replica-4", "replica-5", "replica-6")
 	saved := s.save(s.app(s.east), "/app/1")
 	for _, n := range s.Nodes() {
@@ -94,6 +103,35 @@ func TestPrimaryOfTheLastReleaseYieldsThoughTheVersionHasRisen(t *testing.T) {
 	}
 }
 
+// Release 4 hangs up on a peer that states a later version, and would then serve on beside its successor.
+//
+// Promises: region-2.
+func TestReplacedPrimaryOfRelease4StillLearnsThatItMustStop(t *testing.T) {
+	primary, standby, current := clustertest.FourthRelease(t), clustertest.FifthRelease(t), clustertest.Binary(t)
+	var upgraded atomic.Bool
+	s := startTwoBuilds(t, func(index int) string {
+		switch {
+		case index < 3:
+			return primary
+		case upgraded.Load():
+			return current
+		}
+		return standby
+	})
+	s.replaceEastAnd(func(s *regions) {
+		s.region(s.west, "unregister", "east")
+		upgraded.Store(true)
+		for _, n := range s.west {
+			s.must(n.Terminate(s.within(patience)))
+		}
+		s.run(s.west...)
+	})
+	s.run(s.east...)
+	for _, n := range s.east {
+		s.awaitLogNotService(n, "was promoted by force")
+	}
+}
+
 // replaceEastAnd promotes west by force, and returns once the next step has let the version rise.
 func (s *regions) replaceEastAnd(raise func(*regions)) {
 	s.t.Helper()
@@ -133,4 +171,20 @@ func TestPromotedClusterAdmitsNoEmptyDiskOfTheLastRelease(t *testing.T) {
 	upgraded.Store(true)
 	s.runWith(foundersFlag(append(s.west, old)...), old)
 	s.expectKeys(s.app([]*node{old}), "/app/1", "/app/2")
+}
+
+// Promises: upgrade-3.
+func TestFullStopUpgradesAPrimaryAndItsStandby(t *testing.T) {
+	var build atomic.Pointer[string]
+	build.Store(new(clustertest.FourthRelease(t)))
+	s := startTwoBuilds(t, func(int) string { return *build.Load() })
+	s.KillAll()
+	build.Store(new(clustertest.Binary(t)))
+	s.run(s.Nodes()...)
+	for _, n := range s.Nodes() {
+		s.awaitMetric(n, "swapline_cluster_version", float64(compat.Newest))
+	}
+	s.region(s.Nodes(), "promote", "west")
+	s.save(s.app(s.west), "/app/2")
+	s.expectKeys(s.app(s.east), "/app/1", "/app/2")
 }
