@@ -19,6 +19,12 @@ Naming every unfit or silent replica as a spare covered crashes, but [kept clien
 **Cost.** That member's client URLs are not all its own, so `etcdctl --cluster` tries the absent ones too, as it does a dead member of etcd.
 A silent upstream adds 300 ms to a stop.
 
-**What is left.** A client still gets a list of one after a longer absence, under upstreams of an earlier release, or [while a machine is dark](sync-after-a-crash-strands-a-client.md).
+**Second fix.** A list of under three is filled up with fit read replicas of other zones, drawn by the client's host. That needs no guess at why a replica is silent. Spares may now be of any zone too.
+It costs traffic between zones: in a zone of two, a third of the calls leave it. Cards name no region, so a filler can be far away.
 
-**Tests.** `TestASyncDuringARestartLeavesAClientBothItsReadReplicas`, `TestASyncTakesAClientsCallsOffAPausedReadReplica`, `TestSparesAreTheZonesStartingAndLatelyStoppedReadReplicas`.
+The hope was to delete spares. They stay, because a cluster with two read replicas in all has nothing to fill up with. Voters cannot do it, not even as stand-ins for a missing replica:
+the next sync may reach the voter, which gives the true membership, and the client then stays with the voters for good.
+
+**What is left.** If only one read replica is fit in the whole cluster, a client still gets a list of one after a longer absence, or [while a machine is dark](sync-after-a-crash-strands-a-client.md).
+
+**Tests.** `TestASmallZoneIsFilledUpToThreeFromAllOthers`, `TestASyncDuringARestartLeavesAClientBothItsReadReplicas`, `TestASyncTakesAClientsCallsOffAPausedReadReplica`, `TestSparesAreTheStartingAndLatelyStoppedReadReplicas`.

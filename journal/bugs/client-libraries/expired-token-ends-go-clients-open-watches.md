@@ -1,6 +1,6 @@
 # A new watch with an expired token ends the open watches of a Go client with no password
 
-**Status:** open in part.
+**Status:** fixed. What was left ended by [keeping the token alive](an-open-watch-keeps-its-token.md).
 
 **Found by** a model-run test of clients and connectors.
 
@@ -16,4 +16,4 @@
 - Marking the tokens of Go's logins fails where logins share a session, or a program calls `Authenticate` itself.
 - Letting the moved watches resume with the ended token would open watches after a token's end.
 
-**Tests.** `TestNewWatchWithAnExpiredTokenFromTheGatewayLeavesOpenWatchesAlone`. `TestNewWatchWithAnExpiredTokenLeavesAGoClientsOpenWatchesAlone` is expected to fail.
+**Tests.** `TestAnOpenWatchKeepsItsTokenAlive`. `TestStreamsOpenNothingNewAfterTheirTokenButWatchesGoOn` has the token from the gateway.

@@ -1,8 +1,8 @@
 # A new watch with an expired token ends a Node client's open watches
 
-**Status:** open, as a [known issue](../../../docs/known-issues.md#an-expired-token-ends-all-of-a-node-clients-watches).
+**Status:** fixed, by [keeping the token alive](an-open-watch-keeps-its-token.md). The rest is how it stood before.
 
-**Found by** a model-run test of the clients, with npm's `etcd3`. **It is open.**
+**Found by** a model-run test of the clients, with npm's `etcd3`.
 
 **How it shows.** A client is idle until its token has expired, and asks for another watch. Its open watch then ends with `invalid auth token`.
 
@@ -20,4 +20,4 @@ And the stream kept its expired token, so both watches that were asked for after
 **At a reconnection,** a client that only watches loses its watches in the same way, once its token has been idle for a TTL. By reading, no replica can mend that:
 the client asks for a new watch with an ended token, which must be refused, and no answer on a stream makes it log in.
 
-**Test.** `TestNewWatchWithAnExpiredTokenLeavesNodesOpenWatchesAlone` is expected to fail.
+**Test.** `TestNewWatchAfterAnIdleTTLLeavesNodesOpenWatchesAlone`.

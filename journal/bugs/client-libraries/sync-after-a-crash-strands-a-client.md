@@ -1,6 +1,6 @@
 # Endpoint sync after a crash left a client with one read replica
 
-**Status:** fixed for a process that crashes. Open for a machine that goes dark.
+**Status:** fixed for a process that crashes. Open for a machine that goes dark, if [no other read replica can fill up](endpoint-sync-strands-a-client.md).
 
 **Found by** a model-run test of clients and connectors.
 
