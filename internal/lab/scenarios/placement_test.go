@@ -184,6 +184,10 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 	s.Node(3).Kill()
 	s.Node(4).Pause()
 	client.SetEndpoints(s.Node(3).ClientURL, s.Node(6).ClientURL) // as pings would tell it of the pause
+	otherZone := s.Node(5).ClientURL
+	expect(s.Node(6).ClientURL, otherZone)
+	s.Node(5).Pause()
+	client.SetEndpoints(s.Node(3).ClientURL, s.Node(6).ClientURL)
 	crashed := s.Node(3).ClientURL
 	port := strings.LastIndex(crashed, ":") + 1
 	expect(s.Node(6).ClientURL, crashed[:port]+"0"+crashed[port:]) // as a spare
@@ -193,7 +197,8 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 		s.must(err)
 	}
 	s.Node(4).Resume()
-	expect(s.Node(4).ClientURL, s.Node(6).ClientURL)
+	s.Node(5).Resume()
+	expect(s.Node(4).ClientURL, s.Node(6).ClientURL, otherZone)
 
 	list, err := pb.NewClusterClient(s.Node(1).Conn()).MemberList(s.within(patience), &pb.MemberListRequest{})
 	if err != nil || len(list.Members) != len(s.Voters()) {

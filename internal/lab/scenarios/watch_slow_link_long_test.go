@@ -3,12 +3,14 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/serve/watch"
 )
 
 // The voter hears nothing for a while, and then old heartbeats, so it seems up to date before it hears of the token's end.
@@ -46,10 +48,19 @@ func TestEndedTokenOpensNoWaitingWatchAsALinkReturns(t *testing.T) {
 
 	defer time.AfterFunc(delay, s.Heal).Stop()
 	for _, stream := range waiting {
-		if reply, err := stream.Recv(); err != nil || !reply.Canceled {
+		// The voter ends its streams once it has been cut off for 3 s, which is after the old heartbeats have come.
+		reply, err := stream.Recv()
+		if !reply.GetCanceled() && !errors.Is(err, watch.ErrResume) {
 			t.Fatalf("a watch with a token that had ended got %v and %v, want a refusal", reply, err)
 		}
 	}
+	s.eventually("a refusal once the link is back", func() error {
+		reply, err := s.askToWatch(voter, token, 0).Recv()
+		if err == nil && !reply.Canceled {
+			t.Fatalf("a token that had ended opened a watch: %v", reply)
+		}
+		return err
+	})
 }
 
 // The voter hears its leader steadily, but late. Tokens end one after another, so some end within that delay.
