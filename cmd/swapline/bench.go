@@ -10,6 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/bench"
 	"github.com/swapline/swapline/internal/lab/fleet"
+	"github.com/swapline/swapline/internal/lab/network"
 	"github.com/swapline/swapline/internal/lab/plot"
 	"github.com/swapline/swapline/internal/lab/testbed"
 	"github.com/swapline/swapline/internal/lab/wide"
@@ -17,12 +18,14 @@ import (
 
 type benchCommand struct {
 	Run    benchRunCommand    `cmd:"" default:"withargs" help:"Run a fleet's load through a snapshot swap, checking every answer."`
+	Held   benchHeldCommand   `cmd:"" help:"Find the machines held in each fleet through each fault."`
 	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
 	Ramp   benchRampCommand   `cmd:"" help:"Find the most machines of a fleet that are held through a swap."`
 	Wide   benchWideCommand   `cmd:"" help:"Time each feature by itself, beside another server."`
 	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
 	Plot   benchPlotCommand   `cmd:"" help:"Plot results side by side."`
 	Worker benchWorkerCommand `cmd:"" hidden:""`
+	Relay  benchRelayCommand  `cmd:"" hidden:""`
 }
 
 var errGateFailed = errors.New("a gate failed")
@@ -72,8 +75,8 @@ type benchRunCommand struct {
 	Outputs       benchOutputs `embed:""`
 }
 
-func (c *benchRunCommand) Run(ctx context.Context) (err error) {
-	if c.Worker, err = bench.WorkerCommand(); err != nil {
+func (c *benchRunCommand) Run(ctx context.Context) error {
+	if err := c.Begin(); err != nil {
 		return err
 	}
 	c.Notify = announcePhases()
@@ -105,8 +108,8 @@ type benchStepCommand struct {
 	JSONPrefix    string    `name:"json-prefix" placeholder:"PATH" help:"Write each step's result to PATH-SCALE.json."`
 }
 
-func (c *benchStepCommand) Run(ctx context.Context) (err error) {
-	if c.Worker, err = bench.WorkerCommand(); err != nil {
+func (c *benchStepCommand) Run(ctx context.Context) error {
+	if err := c.Begin(); err != nil {
 		return err
 	}
 	steps, err := bench.Step(ctx, c.Options, c.Scales, os.Stdout)
@@ -125,8 +128,8 @@ type benchRampCommand struct {
 	JSONPrefix    string     `name:"json-prefix" placeholder:"PATH" help:"Write each run's result to PATH-MACHINES.json."`
 }
 
-func (c *benchRampCommand) Run(ctx context.Context) (err error) {
-	if c.Worker, err = bench.WorkerCommand(); err != nil {
+func (c *benchRampCommand) Run(ctx context.Context) error {
+	if err := c.Begin(); err != nil {
 		return err
 	}
 	bounds, err := c.Ramp.Run(ctx, c.Options, os.Stdout, func(result *bench.Result) error {
@@ -140,6 +143,12 @@ func (c *benchRampCommand) Run(ctx context.Context) (err error) {
 	}
 	return err
 }
+
+type benchHeldCommand struct {
+	Survey bench.Survey `embed:""`
+}
+
+func (c *benchHeldCommand) Run(ctx context.Context) error { return c.Survey.Run(ctx, os.Stdout) }
 
 type benchWideCommand struct {
 	Workloads []string        `arg:"" optional:"" help:"Which to run. The default is all."`
@@ -212,3 +221,11 @@ func openResults(paths []string) ([]*bench.Result, error) {
 type benchWorkerCommand struct{}
 
 func (benchWorkerCommand) Run() error { return fleet.Work(os.Stdin, os.Stdout) }
+
+// benchRelayCommand delays the packets between zones. Its parent has opened the tunnels for it.
+type benchRelayCommand struct {
+	Tunnels int           `arg:""`
+	Delay   time.Duration `arg:""`
+}
+
+func (c benchRelayCommand) Run() error { return network.RunRelay(c.Tunnels, c.Delay) }

@@ -102,14 +102,28 @@ func longestPause(r *record.Record, window record.Window) (longest time.Duration
 // recoveryGates hold a fleet to its latencies once the time that a kill may cost has passed.
 // A replica that is silent or hung keeps its clients, and has to refuse them.
 func recoveryGates(r *Result) []Gate {
+	window, judged := r.recoveredWindow()
+	if !judged {
+		return nil
+	}
+	return windowGates(r.Record, window, "afterwards", r.Fault.Swaps())
+}
+
+func (r *Result) recoveredWindow() (_ record.Window, judged bool) {
 	t := r.Timeline
 	switch how, atLeader := r.leaderBlow(); {
 	case atLeader && how == kill:
-		return windowGates(r.Record, upTo(max(t.Away, t.Mishap)+leaderPause, t.End), "afterwards", r.Fault.Swaps())
+		return upTo(max(t.Away, t.Mishap)+leaderPause, t.End), true
 	case r.Fault == PowerCut:
-		return windowGates(r.Record, upTo(t.Returned+coldStart, t.End), "afterwards", false)
+		return upTo(t.Returned+coldStart, t.End), true
 	}
-	return nil
+	return record.Window{}, false
+}
+
+// darkWindow runs from when the latencies must be back until the zone is.
+func (r *Result) darkWindow() record.Window {
+	noticed := r.Timeline.Away + r.Load.Ping + r.Load.PingTimeout
+	return upTo(noticed+zoneRecovery, r.Timeline.Returned)
 }
 
 // upTo is the time between two moments, or the last second before the end if that is longer.
@@ -118,11 +132,8 @@ func upTo(from, end time.Duration) record.Window {
 	return record.Window{From: min(from, end-time.Second), To: end}
 }
 
-// zoneGates judge the latencies from when they must be back until the zone is.
 func zoneGates(r *Result) []Gate {
-	t := r.Timeline
-	noticed := t.Away + r.Load.Ping + r.Load.PingTimeout
-	list := windowGates(r.Record, upTo(noticed+zoneRecovery, t.Returned), "15 s after clients notice", false)
+	list := windowGates(r.Record, r.darkWindow(), "15 s after clients notice", false)
 	var installs []int
 	for _, trace := range r.Replicas {
 		if trace.Victim {

@@ -16,7 +16,7 @@ import (
 // TestFleetsRideOutFailures plays each failure in miniature. The gates that depend on the machine's speed are left alone.
 func TestFleetsRideOutFailures(t *testing.T) {
 	const (
-		miniature  = "--size 0.002 --workers 2 --retain 1s --warmup 0s --steady 1s --settle 4s --compact-every 0 "
+		miniature  = "--plain --size 0.002 --workers 2 --retain 1s --warmup 0s --steady 1s --settle 4s --compact-every 0 "
 		kubernetes = "--scene kubernetes --machines 2000 --connections 10 --page 30 "
 		proxied    = "--scene proxied --machines 1500 --connections 10 --lapse 0 "
 		direct     = "--scene direct --machines 500 --writes 100000 --broadcasts 2 "

@@ -14,7 +14,8 @@ import (
 // TestFleetsGiveRightAnswers plays each fleet in miniature through a swap, and makes sure that what
 // sets it apart did happen. The gates that depend on the machine's speed are left alone.
 func TestFleetsGiveRightAnswers(t *testing.T) {
-	const miniature = "--size 0.002 --replicas 3 --workers 2 --fault partition --retain 1s --warmup 0s --steady 1s --settle 2s --scene "
+	const miniature = "--plain --size 0.002 --replicas 3 --workers 2 --fault partition --retain 1s " +
+		"--warmup 0s --steady 1s --settle 2s --scene "
 	for name, c := range map[string]struct {
 		flags          string
 		kinds          []record.Kind
@@ -52,7 +53,7 @@ func TestMachinesScaleAFleetsRatesAndNothingElse(t *testing.T) {
 		"proxied":    "44000 writes, 40000 reads, 100000 keep-alives, 500000 leases, 1000 connections, 750000 keys, 0 read replicas",
 		"direct":     "20000 writes, 200000 reads, 50000 keep-alives, 500000 leases, 90000 connections, 1980000 keys, 1 read replicas",
 	} {
-		o := mustParse(t, "--machines 500000 --scene "+name)
+		o := mustParse(t, "--plain --machines 500000 --scene "+name)
 		pace, config := o.pace(), o.config()
 		got := fmt.Sprintf("%.0f writes, %.0f reads, %.0f keep-alives, %d leases, %d connections, %d keys, %d read replicas",
 			pace.Writes, pace.Reads, config.KeepAlives, config.Leases, config.Connections, config.Data.Keys(), o.readReplicas())

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -13,11 +14,18 @@ import (
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
+const (
+	// A small value needs room for its stamp, and a hundred of them must fit in one transaction.
+	leastSmallBytes = 128
+	mostSmallBytes  = 8000
+	// leastHistory outlasts a swap's absence, and the pings by which clients notice a silent replica.
+	leastHistory = 20 * time.Second
+)
+
 // Load is the fleet and its traffic. The defaults are the Tidewater load.
 type Load struct {
 	Data         testbed.Bytes `group:"Load" json:"data" default:"1GB" help:"Bytes of values to load. The file is somewhat larger."`
 	SmallValues  bool          `group:"Load" json:"small_values,omitempty" help:"Values of 250 to 750 B, so about three times as many keys."`
-	Age          float64       `group:"Load" json:"age,omitempty" help:"Before the traffic, overwrite and compact until the file's size has settled, or this many times the data have been written."`
 	Even         bool          `group:"Load" json:"even,omitempty" help:"Read and write all keys evenly, with no hot ones."`
 	Skew         float64       `group:"Load" json:"skew" default:"0.99" help:"The exponent of the Zipf law that keys follow otherwise."`
 	Machines     int           `group:"Load" json:"machines" default:"40000" help:"Machines, each with a lease, and by default a connection and a watch."`
@@ -46,6 +54,18 @@ type Load struct {
 	Ping         time.Duration `group:"Load" json:"ping_ns,omitempty" help:"A client pings a connection that has been quiet for this long. The default is never."`
 	PingTimeout  time.Duration `group:"Load" json:"ping_timeout_ns" default:"2s" help:"If no answer comes in this time, it connects elsewhere."`
 	Shape        `embed:""`
+	Contents     `embed:"" group:"Load"`
+}
+
+// Contents is what the values are like, and what the file has been through.
+type Contents struct {
+	Values dataset.Values `json:"values" enum:"unrelated,real,encrypted" default:"unrelated" help:"Their kind: ${enum}."`
+
+	SmallBytes   int     `json:"small_bytes" default:"500" help:"The mean size of a small value."`
+	LargeObjects bool    `json:"large_objects,omitempty" help:"The others are Pods of 15 KB and Nodes of 55 KB."`
+	Age          float64 `json:"age,omitempty" help:"The most times to rewrite the data before the traffic."`
+
+	HistoryRoom testbed.Bytes `json:"history_room,omitempty" help:"Cut the history to this size, but not below 20 s."`
 }
 
 // Shape is how a fleet reaches the store, where that is not by a connection and a prefix for each machine.
@@ -66,6 +86,9 @@ type Shape struct {
 	Relist          float64       `group:"Fleet" json:"relist,omitempty" help:"The fraction of the clients that reconnect and list again when it returns."`
 	RelistOver      time.Duration `group:"Fleet" json:"relist_over_ns" default:"3s" help:"The time over which they do."`
 	MostConnections int           `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the fault leaves no more than this on each. Zero adds none."`
+
+	ColdGroups int  `group:"Fleet" json:"cold_groups,omitempty" help:"Groups of small values that only waves write."`
+	Resume     bool `group:"Fleet" json:"resume,omitempty" help:"The clients of --relist first try to resume."`
 }
 
 func (l Load) check() error {
@@ -75,8 +98,14 @@ func (l Load) check() error {
 		return errors.New("rates and counts cannot be negative")
 	case !(slices.Min(fractions) >= 0 && slices.Max(fractions) <= 1 && l.Skew >= 0 && l.Skew < 1):
 		return errors.New("--prefix-reads, --lapse and --relist are fractions, and --skew is one below 1")
-	case l.groups() < l.connections() || l.SmallGroups >= l.groups():
-		return errors.New("--groups must be at least the connections, and more than --small-groups")
+	case l.ColdGroups < 0:
+		return errors.New("--cold-groups cannot be negative")
+	case l.groups() < l.connections() || l.SmallGroups+l.ColdGroups >= l.groups():
+		return errors.New("--groups must be at least the connections, and more than --small-groups and --cold-groups")
+	case l.SmallValues && (l.ColdGroups > 0 || l.LargeObjects):
+		return errors.New("--small-values leaves no room for --cold-groups or --large-objects")
+	case l.SmallBytes != 0 && (l.SmallBytes < leastSmallBytes || l.SmallBytes > mostSmallBytes):
+		return fmt.Errorf("--small-bytes must be from %d to %d", leastSmallBytes, mostSmallBytes)
 	case (l.SmallWrites > 0 || l.SharedWatches > 0) && (l.SmallGroups == 0 || l.SmallValues):
 		return errors.New("--small-writes and --shared-watches need --small-groups, without --small-values")
 	case l.Racks > 0 && (l.Scans > 0 || l.Streams > 0 || l.Observers > 0):
@@ -118,9 +147,38 @@ func (l Load) dataset() dataset.Dataset {
 	if l.SmallValues {
 		l.SmallGroups = l.groups()
 	}
-	data := dataset.OfSize(l.groups(), l.SmallGroups, int64(l.Data))
-	data.Racks = l.Racks
-	return data
+	data := dataset.Dataset{
+		Groups: l.groups(), SmallGroups: l.SmallGroups, ColdGroups: l.ColdGroups, Racks: l.Racks,
+		Values: l.Values, SmallBytes: l.SmallBytes, LargeObjects: l.LargeObjects,
+	}
+	if l.Racks > 0 && l.SharedWatches > 0 {
+		data.SharedGroups = l.SmallGroups
+	}
+	return data.Sized(int64(l.Data))
+}
+
+// traffic is the writes of a second, averaged over the waves.
+func (l Load) traffic() dataset.Traffic {
+	pace := l.pace()
+	waves := pace.WaveWrites * fleet.WaveShare
+	switch {
+	case l.SmallValues:
+		return dataset.Traffic{Small: pace.Writes + waves}
+	case l.ColdGroups > 0:
+		return dataset.Traffic{Small: pace.SmallWrites, Objects: pace.Writes - pace.SmallWrites, Cold: waves}
+	}
+	return dataset.Traffic{Small: pace.SmallWrites, Objects: pace.Writes - pace.SmallWrites + waves}
+}
+
+// history is the least that a compaction keeps.
+func (l Load) history() time.Duration {
+	wanted := cmp.Or(l.History, l.CompactEvery)
+	rate := l.dataset().Bytes(l.traffic())
+	if l.HistoryRoom == 0 || rate*wanted.Seconds() <= float64(l.HistoryRoom) {
+		return wanted
+	}
+	fits := time.Duration(float64(l.HistoryRoom) / rate * float64(time.Second))
+	return min(wanted, max(fits.Truncate(l.CompactEvery), leastHistory))
 }
 
 // aimed reports whether some of the load goes to the victim alone. It then needs one, even with no fault.
@@ -134,7 +192,8 @@ func (l Load) pace() fleet.Pace {
 	return fleet.Pace{
 		Reads: l.Reads * scale, Serializable: l.Serializable, PrefixReads: l.PrefixReads, Skew: l.Skew,
 		Writes: l.Writes * scale, SmallWrites: l.SmallWrites * scale, WaveWrites: l.WaveWrites * scale, Compare: l.Compare,
-		Scans: l.Scans * l.growth(), ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts * l.growth(), Relist: l.Relist, RelistOver: l.RelistOver,
+		Scans: l.Scans * l.growth(), ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts * l.growth(),
+		Relist: l.Relist, RelistOver: l.RelistOver, Resume: l.Resume,
 		Readers: l.Readers, AimReaders: l.AimReaders, Herd: l.Herd, LeaseChurn: l.LeaseChurn,
 		Streams: l.Streams, StreamBytes: int64(l.StreamSize), StreamRate: int64(l.StreamRate),
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/network"
 	"github.com/swapline/swapline/internal/lab/record"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
@@ -41,6 +42,13 @@ func stolenSeconds() float64 {
 	}
 	stat, _ := proc.Stat()
 	return stat.CPUTotal.Steal
+}
+
+func (r *run) relayUsage() (network.Usage, error) {
+	if r.bed.Network == nil {
+		return network.Usage{}, nil
+	}
+	return r.bed.Network.Usage()
 }
 
 // stopOnCrash ends the script once a replica has died by itself.

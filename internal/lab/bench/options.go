@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swapline/swapline/internal/lab/fleet"
+	"github.com/swapline/swapline/internal/lab/network"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
 
@@ -83,6 +85,8 @@ type Generator struct {
 	// Worker is the command that calls fleet.Work. Without one the load runs in
 	// this process.
 	Worker []string `kong:"-"`
+	// Relay is the command that calls network.RunRelay.
+	Relay []string `kong:"-"`
 }
 
 // Options describe one run. The tags make them command-line flags.
@@ -93,6 +97,9 @@ type Options struct {
 	Script          `embed:""`
 	testbed.Options `embed:""`
 	Generator       `embed:""`
+
+	// Prepared keeps the loaded and aged data as a backup, from which later runs start. Only Swapline can do that.
+	Prepared string `group:"Own cluster" type:"existingdir" placeholder:"DIR" help:"Keep aged files here, for reuse."`
 
 	// Notify, if set, hears of every phase, and of the progress of loading.
 	Notify func(Progress) `kong:"-"`
@@ -137,6 +144,14 @@ func (o Options) check() error {
 		return errors.New("--overload must be a number from 1 up")
 	case o.Users < 0 || o.Users > 0 && (!o.Auth || running):
 		return errors.New("--users is a count, and needs --auth on a cluster that the benchmark starts")
+	case o.ClientCerts && (!o.TLS || o.Users == 0 || o.Racks > 0):
+		return errors.New("--client-certs needs --tls, --auth and --users, and chooses --racks itself")
+	case !(o.Link >= 0) || math.IsInf(o.Link, 0):
+		return errors.New("--link is a rate in Gbit/s, or zero")
+	case o.Link > 0 && o.needsProxies():
+		return errors.New("--fault partition and the mishaps that silence need loopback: add --link 0")
+	case running && (o.Link > 0 || o.Prepared != ""):
+		return errors.New("--link and --prepared are for a cluster that the benchmark starts")
 	case (o.Audience > 0 || o.Herd > 0) && o.Broadcasts <= 0:
 		return errors.New("--audience and --herd need --broadcasts")
 	case running && (o.Memory > 0 || o.RoundTrip > 0 || o.Mishap.happens()):
@@ -179,7 +194,7 @@ func (o Options) retention() int {
 
 // readReplicas is at least enough of them to keep within MostConnections while the victims are away.
 func (o Options) readReplicas() int {
-	if o.MostConnections == 0 || !o.Fault.hitsReplica() {
+	if o.MostConnections == 0 || !o.Fault.hitsReplica() && o.Fault != RollingRestart {
 		return o.ReadReplicas
 	}
 	away := 1
@@ -187,6 +202,31 @@ func (o Options) readReplicas() int {
 		away = 2
 	}
 	return max(o.ReadReplicas, (o.connections()+o.MostConnections-1)/o.MostConnections+away-o.Replicas)
+}
+
+func (o Options) needsProxies() bool { return o.Fault == Partition || o.Mishap.silences() }
+
+// derive fills in what follows from the other options.
+func (o Options) derive() Options {
+	o.ReadReplicas = o.readReplicas()
+	if !o.ClientCerts {
+		return o
+	}
+	o.Users = o.certifiedUsers()
+	if readsAcrossGroups := o.Scans > 0 || o.Observers > 0 || o.aimed(); !readsAcrossGroups {
+		o.Racks = o.Users
+	}
+	return o
+}
+
+// certifiedUsers leaves each user a connection to every endpoint, and each worker the same number of users.
+func (o Options) certifiedUsers() int {
+	if !o.ClientCerts {
+		return 0
+	}
+	workers := o.placement().Shards
+	most := min(o.Users, o.connections()/(o.Replicas+o.readReplicas()))
+	return max(most/workers, 1) * workers
 }
 
 func (o Options) placement() fleet.Placement {
@@ -220,4 +260,20 @@ func (o Options) placement() fleet.Placement {
 func WorkerCommand() ([]string, error) {
 	self, err := os.Executable()
 	return []string{self, "bench", "worker"}, err
+}
+
+// Begin readies this process for runs with the options, and names its own subcommands in them.
+// For a run with links, it first starts the program again in a network namespace.
+func (o *Options) Begin() (err error) {
+	if o.Worker, err = WorkerCommand(); err != nil {
+		return err
+	}
+	o.Relay = []string{o.Worker[0], "bench", "relay"}
+	if err := o.check(); err != nil || o.Link == 0 {
+		return err
+	}
+	if err := network.Isolate(); err != nil {
+		return fmt.Errorf("%w; --link 0 plays on loopback instead", err)
+	}
+	return nil
 }

@@ -34,7 +34,7 @@ func (b Bounds) String() string {
 // every result to keep. A wrong answer ends it with an error.
 func (r Ramp) Run(ctx context.Context, options Options, out io.Writer, keep func(*Result) error) (Bounds, error) {
 	if options.RatedFor == 0 || !(r.Factor > 1) || !(r.Within > 0) {
-		return Bounds{}, errors.New("a ramp needs --scene kubernetes, proxied or direct, a --factor above 1, and --within above 0")
+		return Bounds{}, errors.New("a ramp needs the scene of a fleet, a --factor above 1, and --within above 0")
 	}
 	options.GiveUp = true
 	return r.search(options.Machines, func(machines int) (bool, error) {

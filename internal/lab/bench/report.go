@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
@@ -61,7 +62,13 @@ func (r *Result) writeSetting(out io.Writer) {
 	if s.ServerCores > 0 {
 		fmt.Fprintf(out, ", %d for the replicas", s.ServerCores)
 	}
-	fmt.Fprintf(out, "; %d workers kept %.1f busy\nLoaded in %s", s.Workers, r.Record.GeneratorCores, Short(s.Load))
+	fmt.Fprintf(out, "; %d workers kept %.1f busy\n", s.Workers, r.Record.GeneratorCores)
+	r.writeConditions(out)
+	if s.Load > 0 || s.Prepared == "" {
+		fmt.Fprintf(out, "Loaded in %s", Short(s.Load))
+	} else {
+		fmt.Fprintf(out, "Restored from %s", s.Prepared)
+	}
 	if aged := s.Ageing; aged.Took > 0 {
 		fmt.Fprintf(out, ", aged by %.1f times the data in %s (size settled: %t)", aged.Times, Short(aged.Took), aged.Settled)
 	}
@@ -69,6 +76,32 @@ func (r *Result) writeSetting(out io.Writer) {
 		fmt.Fprintf(out, ", all restarted in %s", Short(s.Restart))
 	}
 	fmt.Fprintf(out, ", fleet connected in %s; %d compactions under load\n", Short(s.Join), r.Compactions)
+}
+
+func (r *Result) writeConditions(out io.Writer) {
+	s := r.Setup
+	fmt.Fprintf(out, "Values: %s; history: %s", cmp.Or(r.Load.Values, dataset.Unrelated), r.Load.describeHistory())
+	if s.CertifiedUsers > 0 {
+		fmt.Fprintf(out, "; %s users with certificates", Count(s.CertifiedUsers))
+	}
+	if s.Link > 0 {
+		fmt.Fprintf(out, "; links of %g Gbit/s", s.Link)
+	}
+	if s.RoundTrip > 0 {
+		fmt.Fprintf(out, "; %v between zones", s.RoundTrip)
+	}
+	if late := r.Relay.Late; late.Count > 0 {
+		fmt.Fprintf(out, "\nThe relay took %.2f of the replicas' cores for %s packets, and was %s late at p99",
+			r.Relay.Cores, Count(late.Count), Short(late.Quantile(0.99)))
+	}
+	fmt.Fprintln(out)
+}
+
+func (l Load) describeHistory() string {
+	if l.CompactEvery <= 0 {
+		return "all"
+	}
+	return fmt.Sprintf("%.0f s", l.history().Seconds())
 }
 
 func writeStretch(out io.Writer, title string, s Stretch) {
@@ -119,14 +152,30 @@ func (r *Result) writeTrouble(out io.Writer) {
 	r.writeDoubts(out)
 }
 
-// writeDoubts names what is in the latencies and is no fault of the servers.
 func (r *Result) writeDoubts(out io.Writer) {
+	for _, doubt := range r.doubts() {
+		fmt.Fprintln(out, doubt)
+	}
+}
+
+// doubts names what is in the figures and is no fault of the servers.
+func (r *Result) doubts() (doubts []string) {
+	s := r.Summary
 	if r.StolenCores > tolerableSteal {
-		fmt.Fprintf(out, "This machine's host kept %.1f processors waiting, which is in the latencies.\n", r.StolenCores)
+		doubts = append(doubts, fmt.Sprintf("This machine's host kept %.1f processors waiting.", r.StolenCores))
 	}
-	if r.Summary.Lagged {
-		fmt.Fprintln(out, "The load generator fell behind, which is in the latencies. Give it more cores or --workers.")
+	if late := r.Relay.Late.Quantile(0.99); late > tolerableRelay {
+		doubts = append(doubts, fmt.Sprintf("Packets between zones were %s late at p99.", Short(late)))
 	}
+	if backlog := s.During.Latency[record.Backlog].P99; backlog > longestWait {
+		doubts = append(doubts, fmt.Sprintf("The load generator thinned the crowd: it dialled %s late.", Short(backlog)))
+	}
+	if s.GeneratorLimited {
+		doubts = append(doubts, "The load generator may have been the limit, and not the servers. Give it more cores.")
+	} else if s.Lagged {
+		doubts = append(doubts, "The load generator fell behind.")
+	}
+	return doubts
 }
 
 func (r *Result) writeVerdict(out io.Writer) {
@@ -176,6 +225,7 @@ func (r *Result) Line() string {
 	pair := func(figure func(Stretch) string) string { return figure(steady) + " > " + figure(during) }
 	return strings.Join([]string{
 		fmt.Sprintf("%s, %s %s, %v: %s, %d wrong", r.Name, cmp.Or(r.Staging.Scene, defaultScene), load, r.File(), verdict, r.Record.Wrong),
+		"history " + r.Load.describeHistory(),
 		fmt.Sprintf("late-read s %.4f", s.LateReadSeconds),
 		"longest read " + pair(func(s Stretch) string { return Short(s.Latency[record.Wait].Max) }),
 		"read p99 " + pair(func(s Stretch) string { return Short(s.Latency[record.Read].P99) }),
@@ -187,6 +237,7 @@ func (r *Result) Line() string {
 		fmt.Sprintf("%d µs a request", steady.CPUPerRequest.Microseconds()),
 		fmt.Sprintf("disk %v/s", testbed.Bytes(steady.Disk.Written)),
 		"cores " + pair(func(s Stretch) string { return fmt.Sprintf("%.1f", s.Cores) }),
+		fmt.Sprintf("relay %.1f cores", r.Relay.Cores),
 		fmt.Sprintf("generator %.1f cores, late p99 ", r.Record.GeneratorCores) +
 			pair(func(s Stretch) string { return Short(s.Latency[record.Lag].P99 + s.Latency[record.Lap].P99) }),
 	}, " | ")

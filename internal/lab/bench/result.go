@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swapline/swapline/internal/lab/network"
 	"github.com/swapline/swapline/internal/lab/record"
 	"github.com/swapline/swapline/internal/lab/testbed"
 )
@@ -39,6 +40,8 @@ type Result struct {
 	KeptIn      string   `json:"kept_in,omitempty"`
 	// StolenCores is how many processors, on average, were kept waiting by the machine's host.
 	StolenCores float64 `json:"stolen_cores,omitempty"`
+	// Relay is the work of delaying packets between the zones, which is done on the replicas' processors.
+	Relay network.Usage `json:"relay,omitzero"`
 	// Casualty names the replica that the mishap struck, and Defragmented says how that request ended.
 	Casualty     string `json:"casualty,omitempty"`
 	Defragmented string `json:"defragmented,omitempty"`
@@ -52,15 +55,19 @@ type Result struct {
 
 // Setup is the surroundings of a run, and what came before its traffic.
 type Setup struct {
-	Cores       int           `json:"cores"`
-	ServerCores int           `json:"server_cores,omitempty"`
-	Workers     int           `json:"workers"`
-	TLS         bool          `json:"tls"`
-	Auth        bool          `json:"auth"`
-	Load        time.Duration `json:"load_ns"`
-	Ageing      Aged          `json:"ageing,omitzero"`
-	Restart     time.Duration `json:"restart_ns"` // of all replicas together, until all were healthy
-	Join        time.Duration `json:"join_ns"`
+	Cores          int           `json:"cores"`
+	ServerCores    int           `json:"server_cores,omitempty"`
+	Workers        int           `json:"workers"`
+	TLS            bool          `json:"tls"`
+	Auth           bool          `json:"auth"`
+	CertifiedUsers int           `json:"certified_users,omitempty"`
+	Link           float64       `json:"link_gbit_s,omitempty"`
+	RoundTrip      time.Duration `json:"round_trip_ns,omitempty"`
+	Prepared       string        `json:"prepared,omitempty"` // the name of the backup that it started from
+	Load           time.Duration `json:"load_ns"`
+	Ageing         Aged          `json:"ageing,omitzero"`
+	Restart        time.Duration `json:"restart_ns"` // of all replicas together, until all were healthy
+	Join           time.Duration `json:"join_ns"`
 }
 
 // Timeline says when things happened, from the start of the traffic. What did
@@ -106,6 +113,7 @@ func newResult(o Options) *Result {
 		Setup: Setup{
 			Cores: runtime.NumCPU(), ServerCores: len(o.ServerCPUs.List), Workers: o.placement().Shards,
 			TLS: o.TLS || o.CACert != "", Auth: o.Auth || o.User != "",
+			CertifiedUsers: o.certifiedUsers(), Link: o.Link, RoundTrip: o.RoundTrip,
 		},
 	}
 }

@@ -7,6 +7,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,9 +42,11 @@ type Phase string
 
 // The phases, in order.
 const (
+	Preparing  Phase = "preparing an aged file"
 	Starting   Phase = "starting the replicas"
 	Loading    Phase = "loading data"
 	Ageing     Phase = "ageing the file"
+	Replaying  Phase = "replaying the history"
 	Restarting Phase = "restarting on the loaded data"
 	Joining    Phase = "connecting the fleet"
 	Steady     Phase = "steady traffic"
@@ -83,7 +86,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
-	options.ReadReplicas = options.readReplicas()
+	options = options.derive()
 	r := &run{Options: options, result: newResult(options)}
 	defer r.close()
 	err := r.prepare(ctx)
@@ -123,11 +126,13 @@ func (r *run) notify(phase Phase, loaded float64) {
 
 // prepare leaves the store loaded and the fleet connected.
 func (r *run) prepare(ctx context.Context) (err error) {
+	settings := r.settings()
+	if r.Prepared != "" {
+		if settings.Backup, err = r.preparedFile(ctx); err != nil {
+			return fmt.Errorf("prepare an aged file: %w", err)
+		}
+	}
 	r.enter(Starting)
-	settings := testbed.Settings{Quota: 4*r.Data + quotaSlack, Retention: r.retention(), Proxy: r.Fault == Partition || r.Mishap.silences(), Profiles: r.Profiles != ""}
-	settings.WholeFiles = r.WholeFiles || r.Mishap.happens() // which needs a transfer that lasts
-	how, _ := r.result.leaderBlow()
-	settings.Troubles, settings.Zones = how == hang, r.Fault == DarkZone || r.Fault == RollingRestart
 	freshStart := len(r.Endpoints) == 0 && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
 	if freshStart {
 		settings.Retention = loadRetention
@@ -135,7 +140,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.bed, err = testbed.Open(ctx, r.Options.Options, settings); err != nil {
 		return err
 	}
-	if err := r.load(ctx); err != nil || r.LoadOnly {
+	if err := r.fill(ctx); err != nil || r.LoadOnly {
 		return err
 	}
 	if freshStart {
@@ -153,10 +158,36 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	return r.join(ctx)
 }
 
-func (r *run) load(ctx context.Context) error {
+func (r *run) settings() testbed.Settings {
+	how, _ := r.result.leaderBlow()
+	return testbed.Settings{
+		Quota:      4*r.Data + quotaSlack + r.HistoryRoom,
+		Retention:  r.retention(),
+		Proxy:      r.needsProxies(),
+		Profiles:   r.Profiles != "",
+		WholeFiles: r.WholeFiles || r.Mishap.happens(), // which needs a transfer that lasts
+		Troubles:   how == hang,
+		PreferZone: r.Fault == DarkZone || r.Fault == RollingRestart,
+		Roles:      testbed.Roles{Common: fleet.CommonPrefixes, Own: r.dataset().RackPrefix},
+		Relay:      r.Relay,
+	}
+}
+
+// fill gives the store whatever it still lacks of its data and its history.
+func (r *run) fill(ctx context.Context) error {
 	if r.SkipLoad {
 		return nil
 	}
+	if r.Prepared == "" {
+		if err := r.load(ctx); err != nil {
+			return err
+		}
+	}
+	return r.replayHistory(ctx)
+}
+
+// load writes the data, and ages it.
+func (r *run) load(ctx context.Context) error {
 	r.enter(Loading)
 	data, began := r.dataset(), time.Now()
 	var loaded atomic.Int64
@@ -174,7 +205,7 @@ func (r *run) join(ctx context.Context) (err error) {
 	r.enter(Joining)
 	began := time.Now()
 	config := r.config()
-	config.Target, config.Users = r.bed.Target, r.bed.Users
+	config.Target, config.Users, config.Certified = r.bed.Target, r.bed.Users, r.bed.Certified
 	r.fleet, err = fleet.Join(ctx, config, r.placement())
 	r.result.Setup.Join = time.Since(began)
 	return err
@@ -208,7 +239,12 @@ func (r *run) measure(ctx context.Context) (err error) {
 	}
 	before := r.census(ctx) // after sampling has begun, since a busy replica may be slow to answer
 	stolen := stolenSeconds()
+	_, relayErr := r.relayUsage() // which starts its count afresh
 	broken := r.follow(script)
+	if relayErr == nil {
+		r.result.Relay, relayErr = r.relayUsage()
+	}
+	broken = cmp.Or(relayErr, broken)
 	r.result.StolenCores = (stolenSeconds() - stolen) / r.now().Seconds()
 	r.result.Timeline.end(r.now())
 	stop(nil)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -21,6 +20,8 @@ type scene struct {
 	flags string
 	// smaller replaces some of them below size 1, where scaling would not do.
 	smaller string
+	// real is added for a fleet, unless it is played plain. inSwap is added to that if the fault is a swap.
+	real, inSwap string
 	// missing is what one machine cannot play.
 	missing string
 }
@@ -29,6 +30,16 @@ const (
 	defaultScene = "tidewater"
 	// fleetFlags are common to the three fleets.
 	fleetFlags = "machines=250000 rated-for=250000 page=500 steady=10s catch-up=1m "
+	// realFlags are the conditions in which users run a fleet.
+	realFlags = "tls=true auth=true client-certs=true users=1000 values=encrypted age=1 " +
+		"history=1m history-room=4GB link=10 round-trip=2ms "
+	// kubernetesFlags lack only the objects.
+	kubernetesFlags = fleetFlags + "connections=40 observers=5 small-groups=2500 skew=0.7 keep-alives=0 " +
+		"writes=40000 small-writes=25000 wave-writes=15000 compare=true reads=20000 serializable=0 scans=2 "
+	// leaseObjects have the size of Kubernetes' heartbeats.
+	leaseObjects = "small-bytes=575 "
+	directFlags  = fleetFlags + "connections=90000 most-connections=19000 small-values=true skew=0.9 " +
+		"keep-alives=25000 writes=10000 reads=100000 broadcasts=0.5 relist=0.333 scans=0 "
 	// leastMemory keeps a scaled limit above what an idle replica needs.
 	leastMemory = 256 << 20
 )
@@ -48,12 +59,29 @@ var scenes = []scene{
 	{name: "cloud", flags: "round-trip=2ms", missing: "separate machines, and disks of 3,000 IOPS and 125 MiB/s"},
 	{name: "cold", flags: "fault=power-cut settle=20s", missing: "slow disks, and the loss of writes that were not synced"},
 	{name: "failure", flags: "fault=partition link-rate=500MB mishap=kill-donor"},
-	{name: "kubernetes", flags: fleetFlags + "connections=40 observers=5 data=1200MB groups=10000 small-groups=2500 skew=0.7 keep-alives=0 " +
-		"writes=40000 small-writes=25000 wave-writes=15000 compare=true reads=20000 serializable=0 scans=2"},
-	{name: "proxied", flags: fleetFlags + "connections=1000 groups=250000 small-groups=2500 shared-watches=250000 skew=0.8 " +
-		"keep-alives=50000 lease-ttl=20s lapse=0.05 writes=22000 small-writes=9780 reads=20000 prefix-reads=0.5 scans=0"},
-	{name: "direct", flags: fleetFlags + "connections=90000 most-connections=19000 small-values=true skew=0.9 " +
-		"keep-alives=25000 writes=10000 reads=100000 broadcasts=0.5 relist=0.333 scans=0"},
+	{
+		name: "kubernetes", real: realFlags + leaseObjects + "data=1216MB",
+		flags: kubernetesFlags + "data=1200MB groups=10000",
+	},
+	{
+		name: "proxied", real: realFlags,
+		flags: fleetFlags + "connections=1000 groups=250000 small-groups=2500 shared-watches=250000 skew=0.8 " +
+			"keep-alives=50000 lease-ttl=20s lapse=0.05 writes=22000 small-writes=9780 reads=20000 prefix-reads=0.5 scans=0",
+	},
+	{name: "direct", flags: directFlags, real: realFlags, inSwap: "most-connections=0"},
+	{ // with a history so short that compaction passes the watches that hear nothing
+		name: "direct-idle", real: realFlags + "history=10s", inSwap: "most-connections=0",
+		flags: directFlags + "resume=true",
+	},
+	{
+		name: "many-keys", real: realFlags + "history-room=1GB",
+		flags: kubernetesFlags + leaseObjects + "data=9950MB groups=200000 cold-groups=190000 catch-up=3m",
+	},
+	{ // 7,400 objects and 25,000 heartbeats a second are 65 MB/s for each 100,000 machines
+		name: "large-objects", real: realFlags,
+		flags: kubernetesFlags + leaseObjects + "data=2GB groups=3430 large-objects=true " +
+			"writes=32400 wave-writes=0 scan-keys=1000",
+	},
 }
 
 // pinging is for clients that must notice a silent replica by themselves. Leases and history outlast that.
@@ -70,14 +98,15 @@ var faultFlags = map[Fault]string{
 // scaledFlags are the ones that the size multiplies. Zero stays zero.
 var scaledFlags = []string{
 	"data", "machines", "scale", "scan-keys", "readers", "audience", "lease-churn", "stream-size", "stream-rate", "watches", "memory", "link-rate",
-	"rated-for", "connections", "groups", "small-groups", "shared-watches",
+	"rated-for", "connections", "groups", "small-groups", "cold-groups", "shared-watches", "history-room",
 }
 
 // Staging chooses a scene. It acts when a command line is parsed, by changing the
 // defaults of the other flags.
 type Staging struct {
-	Scene string  `group:"Scene" json:"scene" default:"tidewater" enum:"tidewater,standard,forgotten,crowd,push,small-keys,tight,watchers,cloud,cold,failure,kubernetes,proxied,direct" help:"A named set of flags, which those given here override: ${enum}."`
+	Scene string  `group:"Scene" json:"scene" default:"tidewater" help:"A named set of flags, which yours override."`
 	Size  float64 `group:"Scene" json:"size" default:"1" help:"Multiplies the data, the machines, the rates and the scene's own amounts, except those given as flags."`
+	Plain bool    `group:"Scene" json:"plain,omitempty" help:"Play a fleet without the real conditions."`
 }
 
 // BeforeResolve is kong's hook. It supplies the flags that the command line leaves out.
@@ -90,6 +119,13 @@ func (*Staging) BeforeResolve(parsed *kong.Context) error {
 			chosen.Scene, _ = parsed.FlagValue(flag).(string)
 		case "fault":
 			fault, _ = parsed.FlagValue(flag).(Fault)
+		case "plain":
+			plain, _ := parsed.FlagValue(flag).(bool)
+			chosen.Plain = chosen.Plain || plain
+		case "endpoints":
+			endpoints, _ := parsed.FlagValue(flag).([]string)
+			// Most of the conditions are for a cluster that the benchmark starts.
+			chosen.Plain = chosen.Plain || len(endpoints) > 0
 		case "size":
 			chosen.Size, _ = parsed.FlagValue(flag).(float64)
 		}
@@ -97,8 +133,14 @@ func (*Staging) BeforeResolve(parsed *kong.Context) error {
 	if !(chosen.Size > 0) || math.IsInf(chosen.Size, 0) {
 		return errors.New("--size must be a number above zero")
 	}
-	values := chosen.values()
-	maps.Copy(values, parseFlags(faultFlags[fault]))
+	if chosen.scene().name == "" {
+		var names []string
+		for _, known := range scenes {
+			names = append(names, known.name)
+		}
+		return fmt.Errorf("--scene must be one of %s", strings.Join(names, ", "))
+	}
+	values := chosen.values(fault)
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		value := values[flag.Name]
 		if full := cmp.Or(value, flag.Default); full != "" && slices.Contains(scaledFlags, flag.Name) {
@@ -112,7 +154,7 @@ func (*Staging) BeforeResolve(parsed *kong.Context) error {
 	return nil
 }
 
-// scene is empty for an unknown name, which kong goes on to refuse.
+// scene is empty for an unknown name.
 func (s Staging) scene() scene {
 	if i := slices.IndexFunc(scenes, func(c scene) bool { return c.name == s.Scene }); i >= 0 {
 		return scenes[i]
@@ -120,12 +162,21 @@ func (s Staging) scene() scene {
 	return scene{}
 }
 
-func (s Staging) values() map[string]string {
-	flags := s.scene().flags
+// values gives each flag the last value that any of its sources has.
+func (s Staging) values(fault Fault) map[string]string {
+	chosen := s.scene()
+	sources := []string{chosen.flags}
 	if s.Size < 1 {
-		flags += " " + s.scene().smaller
+		sources = append(sources, chosen.smaller)
 	}
-	return parseFlags(flags)
+	sources = append(sources, faultFlags[fault])
+	if !s.Plain {
+		sources = append(sources, chosen.real)
+	}
+	if !s.Plain && fault.Swaps() {
+		sources = append(sources, chosen.inSwap)
+	}
+	return parseFlags(strings.Join(sources, " "))
 }
 
 func parseFlags(flags string) map[string]string {

@@ -14,7 +14,7 @@ import (
 )
 
 func parse(flags string) (o Options, err error) {
-	if _, err = kong.Must(&o).Parse(strings.Fields(flags)); err == nil {
+	if o, err = parseOptions(strings.Fields(flags)); err == nil {
 		err = o.check()
 	}
 	return o, err
@@ -40,7 +40,7 @@ func TestEverySceneIsMadeOfRealFlags(t *testing.T) {
 		}
 	}
 	for _, scene := range scenes {
-		for name := range (Staging{Scene: scene.name, Size: 0.5}).values() {
+		for name := range (Staging{Scene: scene.name, Size: 0.5}).values(Pause) {
 			if !known[name] {
 				t.Errorf("%s sets --%s, which does not exist", scene.name, name)
 			}
@@ -69,13 +69,16 @@ func TestSizeScalesASceneAndFlagsOverrideIt(t *testing.T) {
 
 func TestSenselessScenesAreRefused(t *testing.T) {
 	for flags, want := range map[string]string{
-		"--scene calm":                 "--scene must be one of",
-		"--size 0":                     "--size must be",
-		"--size NaN":                   "--size must be",
-		"--herd 2":                     "need --broadcasts",
-		"--streams=-1":                 "negative",
-		"--scene failure --replicas 3": "five replicas",
-		"--scene cloud --endpoints u":  "--round-trip",
+		"--scene calm":                     "--scene must be one of",
+		"--size 0":                         "--size must be",
+		"--size NaN":                       "--size must be",
+		"--herd 2":                         "need --broadcasts",
+		"--streams=-1":                     "negative",
+		"--scene failure --replicas 3":     "five replicas",
+		"--scene direct --fault partition": "add --link 0",
+		"--client-certs":                   "needs --tls",
+		"--small-bytes 10":                 "--small-bytes must be",
+		"--scene cloud --endpoints u":      "--round-trip",
 	} {
 		if _, err := parse(flags); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gives %v", flags, err)

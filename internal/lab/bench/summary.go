@@ -19,6 +19,8 @@ const (
 	// tolerableLag is the 99th percentile of the load generator's own lag above
 	// which it colours the latencies.
 	tolerableLag = 10 * time.Millisecond
+	// tolerableRelay is the same for how much too long the relay holds packets.
+	tolerableRelay = time.Millisecond
 	// tolerableSteal is the same for the processors that a host keeps waiting.
 	tolerableSteal = 0.5
 )
@@ -49,6 +51,8 @@ type Summary struct {
 	During Stretch `json:"during_fault"`
 	// Lagged warns that the load generator could not keep its schedule.
 	Lagged bool `json:"generator_lagged"`
+	// GeneratorLimited means that the generator's own lateness could account for every gate that failed.
+	GeneratorLimited bool `json:"generator_limited"`
 }
 
 // Gate is one condition that every run must meet.
@@ -130,6 +134,7 @@ func summarize(r *Result) Summary {
 		s.During.Latency[record.Backlog].P99 > longestWait // so the servers met a thinner crowd than was planned
 	s.Gates = gates(r, s)
 	s.Passed = len(failed(s.Gates)) == 0
+	s.GeneratorLimited = limitedByGenerator(r, s)
 	return s
 }
 

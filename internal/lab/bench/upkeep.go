@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,9 +34,10 @@ type Aged struct {
 // age overwrites and compacts, so that the file is laid out as after long use.
 func (r *run) age(ctx context.Context) error {
 	r.enter(Ageing)
-	data, random, began, aged := r.dataset(), rand.New(rand.NewPCG(r.Seed, 0)), time.Now(), &r.result.Setup.Ageing
+	data, random := r.dataset(), rand.New(rand.NewPCG(r.Seed, 0))
+	began, aged := time.Now(), &r.result.Setup.Ageing
 	var sizes []float64
-	for !aged.Settled && aged.Times+ageingRound/2 < max(r.Age, ageingRound) {
+	for aged.goesOn(r.Age) {
 		if err := data.Overwrite(ctx, r.bed.Admin, int(ageingRound*float64(data.Keys()))+1, random); err != nil {
 			return err
 		}
@@ -45,10 +45,9 @@ func (r *run) age(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if floor := status.Header.GetRevision() - r.agedRevisions(r.history()); floor > 0 {
-			if _, err := r.bed.Admin.Compact(ctx, floor, clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
-				return fmt.Errorf("compact while ageing: %w", err)
-			}
+		_, err = r.bed.Admin.Compact(ctx, status.Header.GetRevision(), clientv3.WithCompactPhysical())
+		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return fmt.Errorf("compact while ageing: %w", err)
 		}
 		r.awaitCleaning(ctx)
 		sizes = append(sizes, float64(status.DbSize))
@@ -58,6 +57,21 @@ func (r *run) age(ctx context.Context) error {
 	}
 	aged.Took = time.Since(began)
 	return nil
+}
+
+// goesOn reports whether another round is needed. A size that has settled counts only after one whole rewrite.
+func (a *Aged) goesOn(most float64) bool {
+	done := a.Times + ageingRound/2
+	return done < max(most, ageingRound) && (done < 1 || !a.Settled)
+}
+
+// replayHistory gives an aged file the history that the traffic would have left by now. A run is shorter than that.
+func (r *run) replayHistory(ctx context.Context) error {
+	if r.Age == 0 || r.CompactEvery <= 0 {
+		return nil
+	}
+	r.enter(Replaying)
+	return r.dataset().Replay(ctx, r.bed.Admin, r.traffic(), r.history(), rand.New(rand.NewPCG(r.Seed, 1)))
 }
 
 // awaitCleaning waits while a replica's garbage keeps falling. Ageing writes far
@@ -73,15 +87,13 @@ func (r *run) awaitCleaning(ctx context.Context) {
 	}
 }
 
-func (l Load) history() time.Duration { return cmp.Or(l.History, l.CompactEvery) }
-
-// agedRevisions is how many revisions of ageing hold as many writes as that much traffic.
+// agedRevisions is how many revisions of replayHistory hold as many writes as that much traffic.
 func (l Load) agedRevisions(traffic time.Duration) int64 {
-	return int64(l.pace().Writes * traffic.Seconds() / dataset.BatchKeys)
+	return int64(l.traffic().Writes() * traffic.Seconds() / float64(l.dataset().BatchKeys()))
 }
 
 // compactRegularly keeps at least the history asked for, and at most one interval more.
-// The end of ageing stands for the traffic before the start, so that an aged file is
+// The replayed history stands for the traffic before the start, so that an aged file is
 // compacted from the first interval on.
 func (r *run) compactRegularly(ctx context.Context) {
 	if r.CompactEvery <= 0 {

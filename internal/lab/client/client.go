@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path/filepath"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -58,12 +59,20 @@ type Stream interface {
 type Target struct {
 	Endpoints []string // client URLs
 	CAFile    string   // trusted for https endpoints; empty means the system's authorities
+	CertFile  string   // a certificate and its key, to show to https endpoints; empty means none
 	Token     string   // from Authenticate; empty without authentication
 }
 
 // TLS is the configuration for the target's https endpoints.
 func (t Target) TLS() (*tls.Config, error) {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if t.CertFile != "" {
+		certificate, err := tls.LoadX509KeyPair(t.CertFile, t.CertFile)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{certificate}
+	}
 	if t.CAFile == "" {
 		return config, nil
 	}
@@ -118,3 +127,15 @@ func (u Users) Login(number int) (name, password string) {
 	name = fmt.Sprint("machine-", number)
 	return name, u.Secret + name
 }
+
+// CertifiedUsers are accounts without passwords, which are named by their certificates.
+type CertifiedUsers struct {
+	Count int
+	Dir   string
+}
+
+// Name is the name of the user with that number.
+func (u CertifiedUsers) Name(number int) string { return fmt.Sprint("user-", number) }
+
+// File has that user's certificate and key.
+func (u CertifiedUsers) File(number int) string { return filepath.Join(u.Dir, u.Name(number)+".pem") }

@@ -9,11 +9,11 @@ import (
 )
 
 // tlsTarget is all that a TLS configuration depends on.
-type tlsTarget struct{ authorities, host string }
+type tlsTarget struct{ authorities, certificate, host string }
 
 // tlsConfig is nil for an endpoint without TLS.
 func (d Dialer) tlsConfig(address *url.URL) (*tls.Config, error) {
-	target := tlsTarget{d.Target.CAFile, address.Hostname()}
+	target := tlsTarget{d.Target.CAFile, d.Target.CertFile, address.Hostname()}
 	if address.Scheme != "https" {
 		return nil, nil
 	}

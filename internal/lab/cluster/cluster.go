@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,16 @@ type Options struct {
 	// TLS serves clients and peers over TLS, with certificates made in Dir.
 	// Peers authenticate each other.
 	TLS bool
+	// MutualTLS, with TLS, has clients show certificates too, which name their users.
+	MutualTLS bool
+	// Hosts, if set, has a host for each node that there will be. Otherwise all share loopback.
+	Hosts []Host
+}
+
+// A Host is a network namespace in which one node runs.
+type Host struct {
+	Address   netip.Addr
+	Namespace *os.File
 }
 
 // Cluster is a set of nodes and the network between them.
@@ -73,13 +84,16 @@ func New(options Options) (*Cluster, error) {
 	if len(options.Command) == 0 || options.Dir == "" || options.Size < 1 {
 		return nil, errors.New("a cluster needs a command, a directory and at least one node")
 	}
+	if options.Proxy && len(options.Hosts) > 0 {
+		return nil, errors.New("proxies work only on loopback, and not between hosts")
+	}
 	if err := os.MkdirAll(options.Dir, 0o700); err != nil {
 		return nil, err
 	}
 	c := &Cluster{options: options, token: rand.Text()}
 	if options.TLS {
 		var err error
-		if c.certs, err = makeCertificates(options.Dir); err != nil {
+		if c.certs, err = makeCertificates(options); err != nil {
 			return nil, err
 		}
 	}
@@ -176,7 +190,7 @@ func (c *Cluster) ClientTLS() *tls.Config {
 	if c.certs == nil {
 		return nil
 	}
-	return &tls.Config{RootCAs: c.certs.roots, MinVersion: tls.VersionTLS12}
+	return &tls.Config{RootCAs: c.certs.roots, Certificates: c.certs.root, MinVersion: tls.VersionTLS12}
 }
 
 // AddMember lays out a node that will join the running cluster. Announce its
@@ -300,6 +314,13 @@ func (c *Cluster) addNode(readReplica bool) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var host Host
+	if len(c.options.Hosts) > 0 {
+		host = c.options.Hosts[len(c.nodes)]
+		addresses = []string{host.Address.String() + ":2379", host.Address.String() + ":2380"}
+	}
 	client, listen, advertise := addresses[0], addresses[1], addresses[1]
 	if c.options.Proxy {
 		advertise = addresses[2]
@@ -308,15 +329,12 @@ func (c *Cluster) addNode(readReplica bool) (*Node, error) {
 	if c.options.TLS {
 		scheme = "https://"
 	}
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	name := fmt.Sprintf("replica-%d", len(c.nodes)+1)
 	n := &Node{
 		Index: len(c.nodes), Name: name, ReadReplica: readReplica,
 		ClientURL: scheme + client, PeerURL: scheme + advertise,
 		DataDir: filepath.Join(c.options.Dir, name), LogPath: filepath.Join(c.options.Dir, name+".log"),
-		cluster: c, clientAddress: client, listenPeerURL: scheme + listen,
+		cluster: c, namespace: host.Namespace, clientAddress: client, listenPeerURL: scheme + listen,
 	}
 	if c.options.Proxy {
 		if err := c.network.proxy(n, advertise, listen); err != nil {

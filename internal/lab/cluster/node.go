@@ -32,6 +32,7 @@ type Node struct {
 	LogPath     string // standard output and error of every run, appended
 
 	cluster       *Cluster
+	namespace     *os.File // of its host; nil on loopback
 	clientAddress string
 	listenPeerURL string
 	removed       atomic.Bool
@@ -67,7 +68,7 @@ func (n *Node) StartWith(flags, env []string) error {
 	if err := os.MkdirAll(RuntimeDir(n.DataDir), 0o700); err != nil {
 		return err
 	}
-	p, err := startProcess(argv, env, n.LogPath, options.CPUs)
+	p, err := startProcess(argv, env, n.LogPath, options.CPUs, n.namespace)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,7 +25,7 @@ type process struct {
 	silent  atomic.Bool // its peers are not told of that end
 }
 
-func startProcess(argv, env []string, logPath string, cpus []int) (*process, error) {
+func startProcess(argv, env []string, logPath string, cpus []int, namespace *os.File) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func startProcess(argv, env []string, logPath string, cpus []int) (*process, err
 	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = env, log, log
-	wait, err := StartChild(cmd, cpus)
+	wait, err := StartChildIn(namespace, cmd, cpus)
 	if err != nil {
 		return nil, err
 	}
@@ -52,15 +53,21 @@ func startProcess(argv, env []string, logPath string, cpus []int) (*process, err
 // the given processors (any, if there are none). The channel delivers the
 // result of its Wait. The child has its own process group, so that Ctrl-C
 // reaches only the parent, which decides how to stop it.
-func StartChild(cmd *exec.Cmd, cpus []int) (<-chan error, error) {
+func StartChild(cmd *exec.Cmd, cpus []int) (<-chan error, error) { return StartChildIn(nil, cmd, cpus) }
+
+// StartChildIn is StartChild in a network namespace. Nil means this process's own.
+func StartChildIn(namespace *os.File, cmd *exec.Cmd, cpus []int) (<-chan error, error) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started, finished := make(chan error), make(chan error, 1)
 	go func() {
 		// The kernel sends Pdeathsig when the forking thread ends, and the
-		// child inherits that thread's affinity. So the thread stays locked
-		// for the child's life, and ends with this goroutine.
+		// child inherits that thread's affinity and network. So the thread
+		// stays locked for the child's life, and ends with this goroutine.
 		runtime.LockOSThread()
 		err := pinThread(cpus)
+		if err == nil && namespace != nil {
+			err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET)
+		}
 		if err == nil {
 			err = cmd.Start()
 		}
@@ -117,4 +124,11 @@ func (p *process) failure(expected syscall.Signal) error {
 		}
 	}
 	return p.err
+}
+
+// ProcessCPU is the processor time that this process has used.
+func ProcessCPU() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Linux always has this clock
+	return time.Duration(used.Nano())
 }

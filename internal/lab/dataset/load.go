@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// BatchKeys keeps a transaction under etcd's limits of 128 operations and,
-	// with all but certainty, 1.5 MiB.
-	BatchKeys = 100
+	// These keep a transaction under etcd's limits of 128 operations and, with all but certainty, 1.5 MiB.
+	batchKeys      = 100
+	largeBatchKeys = 25
 	// loadsInFlight fills the log's batches without overloading a small machine.
 	loadsInFlight = 16
 	// loadAttempts lets a load outlast an election. The puts are idempotent.
@@ -22,6 +22,14 @@ const (
 	loadTimeout  = 30 * time.Second
 	loadBackoff  = 500 * time.Millisecond
 )
+
+// BatchKeys is how many keys each revision of Load, Overwrite and Replay writes.
+func (d Dataset) BatchKeys() int {
+	if d.LargeObjects {
+		return largeBatchKeys
+	}
+	return batchKeys
+}
 
 // Load writes the first value of each key of every group whose number is
 // part modulo parts. It calls progress, concurrently, with each batch's keys.
@@ -44,10 +52,45 @@ func (d Dataset) Overwrite(ctx context.Context, kv clientv3.KV, count int, rando
 	return d.put(ctx, kv, ids, random.Uint64()|1, func(int) {})
 }
 
-func (d Dataset) put(ctx context.Context, kv clientv3.KV, ids []int, serial uint64, progress func(keys int)) error {
+// Traffic is a count or a rate of writes to each kind of group.
+type Traffic struct{ Small, Objects, Cold float64 }
+
+// Writes is the sum over all kinds.
+func (t Traffic) Writes() float64 { return t.Small + t.Objects + t.Cold }
+
+// Bytes is the size of the values that the traffic writes.
+func (d Dataset) Bytes(t Traffic) float64 {
+	return t.Small*float64(d.smallBytes()) + t.Objects*float64(d.objectBytes()) + t.Cold*meanColdBytes
+}
+
+// Replay quickly leaves the history that some time of traffic at those rates would have left.
+func (d Dataset) Replay(
+	ctx context.Context, kv clientv3.KV, rates Traffic, length time.Duration, random *rand.Rand,
+) error {
+	ids := make([]int, int(rates.Writes()*length.Seconds()))
+	for i := range ids {
+		var group int
+		switch draw := random.Float64() * rates.Writes(); {
+		case draw < rates.Small:
+			group = random.IntN(d.SmallGroups)
+		case draw < rates.Small+rates.Cold:
+			group = d.Groups - 1 - random.IntN(d.ColdGroups)
+		default:
+			group = d.SmallGroups + random.IntN(d.objectGroups())
+		}
+		ids[i] = group*d.KeysPerGroup + random.IntN(d.KeysPerGroup)
+	}
+	return d.put(ctx, kv, ids, random.Uint64()|1, func(int) {})
+}
+
+// put gives each batch a serial of its own, so that no key gets one value twice. The first values have a step of 0.
+func (d Dataset) put(ctx context.Context, kv clientv3.KV, ids []int, step uint64, progress func(keys int)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(loadsInFlight)
-	for batch := range slices.Chunk(ids, BatchKeys) {
+	var batches uint64
+	for batch := range slices.Chunk(ids, d.BatchKeys()) {
+		batches++
+		serial := batches * step
 		group.Go(func() error {
 			if err := d.putBatch(ctx, kv, batch, serial); err != nil {
 				return fmt.Errorf("load the data: %w", err)
@@ -66,7 +109,7 @@ func (d Dataset) putBatch(ctx context.Context, kv clientv3.KV, ids []int, serial
 	ids = slices.Compact(slices.Sorted(slices.Values(ids))) // a transaction cannot put a key twice
 	puts := make([]clientv3.Op, len(ids))
 	for i, id := range ids {
-		puts[i] = clientv3.OpPut(string(d.Key(id)), string(Stamp{Key: id, Serial: serial, Small: d.Small(id)}.Value()))
+		puts[i] = clientv3.OpPut(string(d.Key(id)), string(d.Value(Stamp{Key: id, Serial: serial})))
 	}
 	for attempt := 1; ; attempt++ {
 		limited, cancel := context.WithTimeout(ctx, loadTimeout)

@@ -28,6 +28,7 @@ const (
 type agent struct {
 	shard        *shard
 	number       int
+	team         []*agent // whose connections it may borrow
 	home         string
 	link         *link // nil while it is not connected
 	dialling     bool  // its home
@@ -119,7 +120,7 @@ func (a *agent) detour() {
 		a.retry(errNoConnection, a.detour)
 		return
 	}
-	s.dialer.Dial(s.ctx, other.endpoint, func(conn client.Conn, err error) {
+	a.certifiedDialer().Dial(s.ctx, other.endpoint, func(conn client.Conn, err error) {
 		switch {
 		case err != nil:
 			a.retry(err, a.detour)

@@ -64,9 +64,9 @@ func (s *keyspace) checkKey(id int, kv *mvccpb.KeyValue, at int64) error {
 }
 
 // checkValue makes sure that a value is whole, and that key's.
-func checkValue(id int, kv *mvccpb.KeyValue) (dataset.Stamp, error) {
+func (s *keyspace) checkValue(id int, kv *mvccpb.KeyValue) (dataset.Stamp, error) {
 	var value dataset.Claim
-	value.Read(kv.Value)
+	value.Read(&s.data, kv.Value)
 	return checkClaim(id, kv.Key, &value)
 }
 
@@ -82,7 +82,7 @@ func checkClaim(id int, name []byte, value *dataset.Claim) (dataset.Stamp, error
 }
 
 func (s *keyspace) checkPair(id int, kv *mvccpb.KeyValue, at int64) error {
-	_, err := checkValue(id, kv)
+	_, err := s.checkValue(id, kv)
 	return cmp.Or(s.checkKey(id, kv, at), err)
 }
 
@@ -110,7 +110,7 @@ func (s *keyspace) checkOneKey(id int, before write, reply *pb.RangeResponse) er
 		return fmt.Errorf("%s read at revision %d returned %d keys", s.data.Key(id), at, len(reply.Kvs))
 	}
 	kv, key := reply.Kvs[0], s.key(id)
-	stamp, err := checkValue(id, kv)
+	stamp, err := s.checkValue(id, kv)
 	if err = cmp.Or(s.checkKey(id, kv, at), err, key.checkRead(before, kv, at)); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -20,7 +19,7 @@ func (s *shard) sendShortLease(due time.Time) {
 	s.churned++
 	s.inFlight++
 	a, revokes := s.pickAgent(), s.churned%2 == 0
-	key := fmt.Appendf(nil, "%sjobs/%d/%d", dataset.Prefix, s.index, s.churned)
+	key := fmt.Appendf(nil, "%s%d/%d", jobsPrefix, s.index, s.churned)
 	step := func(method string, request, reply proto.Message, then func()) {
 		a.call(method, request, reply, func(err error) {
 			if err != nil {

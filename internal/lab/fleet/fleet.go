@@ -41,8 +41,10 @@ var ErrStalled = errors.New("the fleet could not start")
 
 // Config describes the whole fleet, however many copies of the load share it.
 type Config struct {
-	Target      client.Target
-	Users       client.Users // if there are any, an agent that connects again logs in as one
+	Target client.Target
+	Users  client.Users // if there are any, an agent that connects again logs in as one
+	// With Certified, each agent shows a user's certificate. If Data has racks, it has one for each user.
+	Certified   client.CertifiedUsers
 	Data        dataset.Dataset
 	Seed        uint64
 	Stock       bool // connect with clientv3
@@ -74,6 +76,7 @@ type Pace struct {
 	Compare      bool    // writes are compare-and-swaps
 	Relist       float64 // the fraction of the agents that reconnect and list again in a surge
 	RelistOver   time.Duration
+	Resume       bool // those agents resume their watches instead, and list again only if that is refused
 	Scans        float64
 	ScanKeys     int
 	Broadcasts   float64 // writes to the shared key
@@ -121,6 +124,9 @@ func Join(ctx context.Context, config Config, place Placement) (*Fleet, error) {
 	count := place.Shards * place.Copies
 	if config.Connections < count || (config.Data.SmallGroups > 0 && config.Data.SmallGroups < count) {
 		return nil, fmt.Errorf("there are too few connections or groups for %d workers", count)
+	}
+	if config.Certified.Count > 0 && config.Data.Racks%count != 0 {
+		return nil, fmt.Errorf("%d workers cannot share out %d users", count, config.Data.Racks)
 	}
 	f := &Fleet{bystander: newBystander(config)}
 	for range place.Shards {

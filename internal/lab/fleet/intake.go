@@ -44,8 +44,9 @@ func (a *agent) takeIn(stream *watchStream, place int, event *mvccpb.Event) {
 	memory.Prefetch(&stream.watchers[place])
 	e := &in.events[in.count]
 	e.agent, e.stream, e.place, e.kind = a, stream, place, event.Type
-	if in.copy(&e.now, event.Kv); event.PrevKv != nil {
-		in.copy(&e.previous, event.PrevKv)
+	in.copy(&s.data, &e.now, event.Kv)
+	if event.PrevKv != nil {
+		in.copy(&s.data, &e.previous, event.PrevKv)
 	}
 	e.hasPrevious, s.newest = event.PrevKv != nil, max(s.newest, e.now.revision)
 	if in.count++; in.count == intakeEvents || len(in.bytes) >= intakeBytes {
@@ -53,12 +54,12 @@ func (a *agent) takeIn(stream *watchStream, place int, event *mvccpb.Event) {
 	}
 }
 
-func (in *intake) copy(to *checkedPair, kv *mvccpb.KeyValue) {
+func (in *intake) copy(data *dataset.Dataset, to *checkedPair, kv *mvccpb.KeyValue) {
 	start := len(in.bytes)
 	in.bytes = append(append(in.bytes, kv.GetKey()...), kv.GetValue()...)
 	both := in.bytes[start:]
 	to.key, to.sighting = both[:len(kv.GetKey())], sighting{kv.GetModRevision(), kv.GetVersion()}
-	to.value.Read(both[len(to.key):])
+	to.value.Read(data, both[len(to.key):])
 }
 
 // checkIntake comes before anything else that a watch stream says, before its end, and on every turn of the loop.

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/swapline/swapline/internal/lab/dataset"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -49,11 +48,11 @@ func (s *shard) makeLeases() {
 
 // leasedPrefix holds the keys of the shard's doomed leases, or of its others.
 func (s *shard) leasedPrefix(doomed bool) string {
-	fate := "alive"
+	prefix := alivePrefix
 	if doomed {
-		fate = "lapsing"
+		prefix = lapsingPrefix
 	}
-	return fmt.Sprintf("%s%s/%d-of-%d/", dataset.Prefix, fate, s.index, s.count)
+	return fmt.Sprintf("%s%d-of-%d/", prefix, s.index, s.count)
 }
 
 func (s *shard) countLeased(doomed bool) *pb.RangeRequest {

@@ -77,7 +77,7 @@ func (s *keyspace) takePage(l *listing, keysOnly bool, reply *pb.RangeResponse) 
 		id := l.first + len(l.found)
 		err := s.checkKey(id, kv, l.revision)
 		if err == nil && !keysOnly {
-			_, err = checkValue(id, kv)
+			_, err = s.checkValue(id, kv)
 		}
 		if key := s.key(id); err == nil && key != nil {
 			err = key.checkRead(write{}, kv, l.revision)

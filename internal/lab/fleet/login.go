@@ -13,7 +13,7 @@ import (
 func (a *agent) logsIn() bool { return a.shard.Users.Count > 0 && a.hasConnected }
 
 func (a *agent) dialer() client.Dialer {
-	dialer := a.shard.dialer
+	dialer := a.certifiedDialer()
 	if a.logsIn() {
 		dialer.Target.Token = ""
 	}

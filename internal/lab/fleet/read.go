@@ -113,29 +113,30 @@ func (s *reader) refused(r *read, err error) {
 
 func (s *reader) sendRead(due time.Time) {
 	if s.plan.PrefixReads == 0 || s.random.Float64() >= s.plan.PrefixReads {
-		s.readAnyKey(s.agents, due, nil)
+		s.readAnyKey(false, due, nil)
 		return
 	}
 	group := s.groups(s.pickKey()/s.Data.KeysPerGroup, 1)
-	s.list(&listing{span: group, agent: s.pickAgent(), kind: record.Read, due: due, done: func(*listing, error) {}})
+	a := s.pickAgentFor(group.first)
+	s.list(&listing{span: group, agent: a, kind: record.Read, due: due, done: func(*listing, error) {}})
 }
 
 // keepReading is one closed-loop reader: it reads again on each reply.
 func (s *reader) keepReading() {
-	from := s.agents
-	if s.plan.AimReaders && len(s.atVictim) > 0 {
-		from = s.atVictim
-	}
 	if s.plan.Readers > 0 {
-		s.readAnyKey(from, time.Now(), s.keepReading)
+		s.readAnyKey(s.plan.AimReaders && len(s.atVictim) > 0, time.Now(), s.keepReading)
 	}
 }
 
 // readAnyKey draws a key, a consistency and one of the agents.
-func (s *reader) readAnyKey(from []*agent, due time.Time, then func()) {
+func (s *reader) readAnyKey(atVictim bool, due time.Time, then func()) {
 	id, kind := s.pickKey(), record.Read
 	if s.random.Float64() < s.plan.Serializable {
 		kind = record.Serializable
+	}
+	from := s.teamFor(id)
+	if atVictim {
+		from = s.atVictim
 	}
 	s.readOneKey(from[s.random.IntN(len(from))], id, kind, due, then)
 }

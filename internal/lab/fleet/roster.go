@@ -1,16 +1,16 @@
 package fleet
 
 import (
-	"math/rand/v2"
 	"slices"
 )
 
 // roster is a shard's agents, and which of them can carry a request.
 type roster struct {
 	agents   []*agent
-	everyone []*agent // the agents, and then the observers
-	linked   int      // agents that are connected
-	avoided  string   // the endpoint that gets no requests
+	teams    [][]*agent // the agents again, by the keys that they may use
+	everyone []*agent   // the agents, and then the observers
+	linked   int        // agents that are connected
+	avoided  string     // the endpoint that gets no requests
 }
 
 func (r *roster) disconnected() (count int) {
@@ -28,7 +28,7 @@ func (r *roster) agentsAt(endpoint string) []*agent {
 }
 
 // route picks the connection for an agent's request: its own if that will
-// do, or else another agent's, as a client with every endpoint would. It
+// do, or else that of another agent in its team, as a client with every endpoint would. It
 // returns nil if none will do.
 func (r *roster) route(a *agent, refusedBy string) *link {
 	const tries = 64
@@ -40,7 +40,7 @@ func (r *roster) route(a *agent, refusedBy string) *link {
 		if l != nil && l.endpoint != r.avoided && (l.endpoint != refusedBy || try > tries/2) && !l.Retired() {
 			return l
 		}
-		a = r.agents[rand.IntN(len(r.agents))]
+		a = a.teammate()
 	}
 	return nil
 }

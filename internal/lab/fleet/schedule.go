@@ -4,8 +4,7 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -47,7 +46,7 @@ func (s *shard) start(plan Plan) {
 	}
 	s.addInTurns(at, plan.Broadcasts, s.sendBroadcast)
 	s.loop.After(at.Sub(now), func() {
-		s.cpuAtStart = processCPU()
+		s.cpuAtStart = cluster.ProcessCPU()
 		for range int(math.Round(share * float64(plan.Readers))) {
 			s.reader.keepReading()
 		}
@@ -99,12 +98,12 @@ func (s *shard) sendFrom(sources []*source, now time.Time) time.Duration {
 }
 
 // pickKey draws one of the shard's keys.
-func (s *shard) pickKey() int { return s.keyID(s.pickFrom(0)) }
+func (s *shard) pickKey() int { return s.keyID(s.pickBetween(0, len(s.keys))) }
 
-// pickFrom draws an index among the shard's keys, from the given one on. It draws a Zipf rank
+// pickBetween draws an index among the shard's keys, from first and below end. It draws a Zipf rank
 // among all the fleet's keys, so the skew hardly depends on the number of shards.
-func (s *shard) pickFrom(first int) int {
-	count, power := len(s.keys)-first, 1-s.plan.Skew
+func (s *shard) pickBetween(first, end int) int {
+	count, power := end-first, 1-s.plan.Skew
 	rank := int(math.Pow(1+s.random.Float64()*(math.Pow(float64(count*s.count+1), power)-1), 1/power)) - 1
 	return first + s.scatter(rank/s.count+s.index, count)
 }
@@ -116,15 +115,14 @@ func (s *shard) scatter(number, count int) int {
 
 func (s *shard) pickAgent() *agent { return s.agents[s.random.IntN(len(s.agents))] }
 
-func (s *shard) noteCores() {
-	s.record.GeneratorCores = float64(processCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
+// pickAgentFor draws one of the agents that may use a key of the shard's.
+func (s *shard) pickAgentFor(id int) *agent {
+	team := s.teamFor(id)
+	return team[s.random.IntN(len(team))]
 }
 
-// processCPU is the processor time that this process has used.
-func processCPU() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Linux always has this clock
-	return time.Duration(used.Nano())
+func (s *shard) noteCores() {
+	s.record.GeneratorCores = float64(cluster.ProcessCPU()-s.cpuAtStart) / float64(time.Since(s.record.Start))
 }
 
 func seconds(count float64) time.Duration { return time.Duration(count * float64(time.Second)) }

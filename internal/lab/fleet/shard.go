@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,14 +80,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 		record: record.New(), scale: 1,
 	}
 	s.reader.shard, s.scanner.shard = s, s
-	endpoints := config.Target.Endpoints
-	for i := range s.portion(config.Connections) {
-		s.agents = append(s.agents, &agent{shard: s, number: i*count + index, home: endpoints[(i+index)%len(endpoints)]})
-	}
-	s.everyone = slices.Clone(s.agents)
-	for number := index; number < config.Observers; number += count {
-		s.everyone = append(s.everyone, &agent{shard: s, home: endpoints[number%len(endpoints)]})
-	}
+	s.makeAgents()
 	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
 	s.assignWatchers()
 	if s.makeLeases(); len(s.leases) > 0 {

@@ -15,13 +15,15 @@ const (
 	waveLength = 3 * time.Second
 	wavePeriod = 10 * time.Second
 	firstWave  = 5 * time.Second
+	// WaveShare is the part of the time that waves take.
+	WaveShare = float64(waveLength) / float64(wavePeriod)
 	// together is the time over which the doomed leases end.
 	together = time.Second
 	// lapsePoll spaces the counts of the lapsing leases' keys.
 	lapsePoll = 100 * time.Millisecond
 )
 
-// surge is what a returning replica meets: a wave starts, and some agents reconnect and list again.
+// surge is what a returning replica meets: a wave starts, and some agents reconnect, and list again or resume.
 func (s *shard) surge() {
 	s.waveAt = time.Now()
 	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
@@ -31,7 +33,7 @@ func (s *shard) surge() {
 		s.loop.After(time.Until(due), func() {
 			s.inFlight--
 			s.record.Observe(record.Lag, due, time.Now(), nil)
-			if a.drop((*link).leave) {
+			if a.drop((*link).leave) && !s.plan.Resume {
 				for _, w := range a.watchers {
 					w.heard = nil
 				}
@@ -41,7 +43,11 @@ func (s *shard) surge() {
 }
 
 func (s *shard) sendWaveWrite(due time.Time) {
-	if since := due.Sub(s.waveAt); since >= 0 && since%wavePeriod < waveLength {
+	switch since := due.Sub(s.waveAt); {
+	case since < 0 || since%wavePeriod >= waveLength:
+	case s.warmKeys() < len(s.keys):
+		s.sendColdWrite(due)
+	default:
 		s.sendWrite(due)
 	}
 }

@@ -92,7 +92,7 @@ func (a *agent) listFor(w *watcher, then func()) {
 func (a *agent) openWatches(endedOn string) bool {
 	s, from := a.shard, a
 	if endedOn != "" { // clientv3 takes its endpoints in turn, and has no home to go back to
-		from = s.agents[rand.IntN(len(s.agents))]
+		from = a.teammate()
 	}
 	l := s.route(from, endedOn)
 	if l == nil {

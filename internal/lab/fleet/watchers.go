@@ -10,7 +10,9 @@ import (
 func (s *shard) assignWatchers() {
 	for i := range s.portion(s.Data.Groups) {
 		// Where observers do the watching, the list alone is wanted: a comparison needs each key's revision.
-		s.agents[i%len(s.agents)].follow(s.groups(i*s.count+s.index, 1)).listOnly = s.Observers > 0
+		team := s.teams[i%len(s.teams)]
+		owner := team[i/len(s.teams)%len(team)]
+		owner.follow(s.groups(i*s.count+s.index, 1)).listOnly = s.Observers > 0
 	}
 	for _, a := range s.agents {
 		if s.Broadcast && a.number < cmp.Or(s.Audience, s.Connections) {

@@ -23,7 +23,7 @@ func (s *shard) sendWrite(due time.Time) {
 	if s.plan.SmallWrites > 0 {
 		skipped = s.smallKeys()
 	}
-	s.write(s.pickFrom(skipped), due)
+	s.write(s.pickBetween(skipped, s.warmKeys()), due)
 }
 
 // sendSmallWrite goes round the keys of the small groups, as heartbeats do.
@@ -34,6 +34,17 @@ func (s *shard) sendSmallWrite(due time.Time) {
 
 // smallKeys is how many of the shard's keys, from the first, are in small groups.
 func (s *shard) smallKeys() int { return s.portion(s.Data.SmallGroups) * s.Data.KeysPerGroup }
+
+// warmKeys is how many of the shard's keys, from the first, are not in cold groups.
+func (s *shard) warmKeys() int {
+	return s.portion(s.Data.Groups-s.Data.ColdGroups) * s.Data.KeysPerGroup
+}
+
+// sendColdWrite draws its key evenly, so that each write lands in another part of a large index.
+func (s *shard) sendColdWrite(due time.Time) {
+	first := s.warmKeys()
+	s.write(first+s.random.IntN(len(s.keys)-first), due)
+}
 
 func (s *shard) sendBroadcast(due time.Time) { s.put(s.stamp(broadcastID, due)) }
 
@@ -52,12 +63,13 @@ func (s *shard) write(local int, due time.Time) {
 }
 
 func (s *shard) stamp(id int, due time.Time) dataset.Stamp {
-	return dataset.Stamp{Key: id, Serial: s.random.Uint64() | 1, Due: due, Small: s.Data.Small(id)}
+	return dataset.Stamp{Key: id, Serial: s.random.Uint64() | 1, Due: due}
 }
 
 func (s *shard) put(stamp dataset.Stamp) {
-	request, reply, newest := &pb.PutRequest{Key: s.name(stamp.Key), Value: stamp.Value()}, &pb.PutResponse{}, s.newest
-	s.sendOnce(pb.KV_Put_FullMethodName, request, reply, stamp.Due, func(err error) {
+	request := &pb.PutRequest{Key: s.name(stamp.Key), Value: s.Data.Value(stamp)}
+	reply, newest := &pb.PutResponse{}, s.newest
+	s.sendOnce(pb.KV_Put_FullMethodName, request, reply, stamp, func(err error) {
 		if err == nil {
 			s.right(s.checkWritten(request.Key, stamp, newest, reply.Header.GetRevision()))
 		}
@@ -78,14 +90,15 @@ func (s *shard) compareAndSwap(key *keyState, stamp dataset.Stamp) {
 	if s.random.IntN(staleOneIn) == 0 {
 		expected--
 	}
+	put := &pb.PutRequest{Key: name, Value: s.Data.Value(stamp)}
 	request := &pb.TxnRequest{
 		Compare: []*pb.Compare{{Key: name, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: expected}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: name, Value: stamp.Value()}}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
 		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: name}}}},
 	}
 	reply, newest := &pb.TxnResponse{}, s.newest
 	key.writers++
-	s.sendOnce(pb.KV_Txn_FullMethodName, request, reply, stamp.Due, func(err error) {
+	s.sendOnce(pb.KV_Txn_FullMethodName, request, reply, stamp, func(err error) {
 		switch key.writers--; {
 		case err != nil:
 		case !reply.Succeeded:
@@ -115,13 +128,16 @@ func (s *shard) checkLost(id int, before write, expected, newest int64, reply *p
 }
 
 // sendOnce sends a write. Like clientv3, it never resends one that the server has looked at.
-func (s *shard) sendOnce(method string, request, reply proto.Message, due time.Time, done func(error)) {
-	s.offerWrite(method, request, reply, due, true, done)
+func (s *shard) sendOnce(method string, request, reply proto.Message, stamp dataset.Stamp, done func(error)) {
+	s.offerWrite(method, request, reply, stamp, true, done)
 }
 
-func (s *shard) offerWrite(method string, request, reply proto.Message, due time.Time, first bool, done func(error)) {
+func (s *shard) offerWrite(
+	method string, request, reply proto.Message, stamp dataset.Stamp, first bool, done func(error),
+) {
 	s.inFlight++
-	l := s.route(s.pickAgent(), "")
+	due := stamp.Due
+	l := s.route(s.pickAgentFor(stamp.Key), "")
 	if l == nil {
 		s.finish(record.Write, due, errNoConnection)
 		done(errNoConnection)
@@ -130,7 +146,7 @@ func (s *shard) offerWrite(method string, request, reply proto.Message, due time
 	l.Call(method, request, reply, func(err error) {
 		if first && errors.Is(err, client.ErrUnprocessed) {
 			s.inFlight--
-			s.offerWrite(method, request, reply, due, false, done)
+			s.offerWrite(method, request, reply, stamp, false, done)
 			return
 		}
 		s.finish(record.Write, due, err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sys/unix"
 )
 
 // Options choose the servers to measure. The tags make them command-line flags.
@@ -21,10 +22,13 @@ type Options struct {
 	Quota        Bytes         `group:"Own cluster" placeholder:"4GB" help:"Each replica's quota. The default is too large to matter."`
 	Memory       Bytes         `group:"Own cluster" placeholder:"2GB" help:"A limit on each replica's memory, page cache included. Needs --cgroup."`
 	Cgroup       string        `group:"Own cluster" type:"path" env:"SWAPLINE_BENCH_CGROUP" placeholder:"DIR" help:"A cgroup in which to make one for each replica."`
-	RoundTrip    time.Duration `group:"Own cluster" help:"Put the replicas in three sites this far apart, by delaying peer traffic in proxies."`
+	RoundTrip    time.Duration `group:"Own cluster" help:"Put the replicas in three zones this far apart."`
 	TLS          bool          `group:"Own cluster" help:"Use TLS for clients and mutual TLS between replicas."`
 	Auth         bool          `group:"Own cluster" help:"Turn authentication on, with a role for the benchmark's keys."`
-	Users        int           `group:"Own cluster" help:"With --auth: a client that connects again logs in, as one of this many users. By default all share one token."`
+	Users        int           `group:"Own cluster" help:"With --auth: the users that reconnecting clients log in as."`
+
+	ClientCerts bool    `group:"Own cluster" help:"Certificates name the users instead: at most --users of them."`
+	Link        float64 `group:"Own cluster" placeholder:"GBIT/S" help:"Cap each replica's link. Zero means loopback."`
 
 	Endpoints []string `group:"Running cluster" placeholder:"URL" help:"Drive these client URLs instead of starting a cluster. Writes under /bench/ and compacts the store's history."`
 	Monitor   []string `group:"Running cluster" placeholder:"URL" help:"The replicas whose leader, installs, CPU and memory to follow. The default is the endpoints."`
@@ -68,6 +72,29 @@ func (b Bytes) String() string { return humanize.Bytes(uint64(max(b, 0))) }
 
 // CPUs is a set of processors, written as taskset takes it: "0-3,8".
 type CPUs struct{ List []int }
+
+// AllowedCPUs is the processors that this process may use.
+func AllowedCPUs() (CPUs, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return CPUs{}, err
+	}
+	var allowed CPUs
+	for cpu := 0; len(allowed.List) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			allowed.List = append(allowed.List, cpu)
+		}
+	}
+	return allowed, nil
+}
+
+func (c CPUs) String() string {
+	numbers := make([]string, len(c.List))
+	for i, cpu := range c.List {
+		numbers[i] = strconv.Itoa(cpu)
+	}
+	return strings.Join(numbers, ",")
+}
 
 // UnmarshalText reads the set.
 func (c *CPUs) UnmarshalText(text []byte) error {

@@ -6,12 +6,11 @@ package testbed
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/dataset"
+	"github.com/swapline/swapline/internal/lab/network"
 )
 
 const (
@@ -39,18 +39,23 @@ type Settings struct {
 	Proxy      bool // for partitions
 	Profiles   bool
 	WholeFiles bool
-	Zones      bool
-	Troubles   bool // for a disk that hangs
+	PreferZone bool     // the first zone leads
+	Troubles   bool     // for a disk that hangs
+	Roles      Roles    // for Options.ClientCerts
+	Relay      []string // for Options.Link: a command that calls network.RunRelay
+	Backup     string   // if set, the voters start from this file
 }
 
 // Testbed is the servers under test.
 type Testbed struct {
-	Cluster  *cluster.Cluster // nil if the servers were already running
-	Dir      string           // of the cluster
-	Target   client.Target    // for the load
-	Users    client.Users
-	Admin    *clientv3.Client // for everything else
-	Replicas []*Replica
+	Cluster   *cluster.Cluster // nil if the servers were already running
+	Dir       string           // of the cluster
+	Target    client.Target    // for the load
+	Users     client.Users
+	Certified client.CertifiedUsers
+	Network   *network.Network // nil on loopback
+	Admin     *clientv3.Client // for everything else
+	Replicas  []*Replica
 
 	options    Options
 	settings   Settings
@@ -88,7 +93,14 @@ func (t *Testbed) start(ctx context.Context) error {
 	}
 	layout := cluster.Options{
 		Command: command, Dir: t.Dir, Size: t.options.Replicas, NodeFlags: t.flags, WholeFiles: t.settings.WholeFiles,
-		Proxy: t.settings.Proxy || t.options.RoundTrip > 0, CPUs: t.options.ServerCPUs.List, TLS: t.options.TLS,
+		Proxy: t.settings.Proxy || t.delaysInProxies(), CPUs: t.options.ServerCPUs.List,
+		TLS: t.options.TLS, MutualTLS: t.options.ClientCerts,
+	}
+	if t.options.Link > 0 {
+		if err := t.openNetwork(); err != nil {
+			return err
+		}
+		layout.Hosts = t.Network.Hosts
 	}
 	if t.options.Memory > 0 {
 		if t.limits, err = limitMemory(t.options.Cgroup, filepath.Base(t.Dir), t.options.Replicas+t.options.ReadReplicas, t.options.Memory); err != nil {
@@ -99,11 +111,42 @@ func (t *Testbed) start(ctx context.Context) error {
 	t.addEnv(&layout)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if t.Cluster, err = cluster.Start(ctx, layout); err != nil {
+	if t.Cluster, err = cluster.New(layout); err != nil {
 		return err
 	}
-	t.Target = client.Target{Endpoints: t.Cluster.Endpoints(), CAFile: t.Cluster.CAFile()}
+	if err := t.restore(ctx, command[0]); err != nil {
+		return err
+	}
+	if err := t.Cluster.StartAll(); err != nil {
+		return err
+	}
+	if err := t.Cluster.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	t.Target = client.Target{
+		Endpoints: t.Cluster.Endpoints(), CAFile: t.Cluster.CAFile(), CertFile: t.Cluster.RootCertFile(),
+	}
 	return t.connect(t.Target.Endpoints)
+}
+
+// restore fills each voter's directory from the backup, if there is one. Swapline's backup is an image
+// of its file, so the copies are laid out as the original was.
+func (t *Testbed) restore(ctx context.Context, program string) error {
+	if t.settings.Backup == "" {
+		return nil
+	}
+	var restoring errgroup.Group
+	for _, n := range t.Cluster.Nodes() {
+		restoring.Go(func() error {
+			cmd := exec.CommandContext(ctx, program,
+				"snapshot", "restore", t.settings.Backup, "--keep-revision", "--data-dir", n.DataDir)
+			if output, err := cmd.CombinedOutput(); err != nil {
+				return fmt.Errorf("restore %s: %w: %s", n.Name, err, output)
+			}
+			return nil
+		})
+	}
+	return restoring.Wait()
 }
 
 // ServerCommand splits a command at its spaces. An empty one means this
@@ -133,9 +176,7 @@ func (t *Testbed) addEnv(layout *cluster.Options) {
 		if earlier != nil {
 			env = earlier(index)
 		}
-		if t.settings.Zones {
-			env = append(env, t.zoneEnv(index)...)
-		}
+		env = append(env, t.zoneEnv(index)...)
 		if t.settings.Troubles {
 			env = append(env, "TROUBLES="+t.troubleDir(index))
 		}
@@ -238,7 +279,7 @@ func (t *Testbed) Complete(ctx context.Context) error {
 		return err
 	}
 	t.Target.Endpoints = t.Cluster.Endpoints()
-	if t.options.RoundTrip > 0 {
+	if t.delaysInProxies() {
 		t.Reconnect(0, t.Cluster.Nodes()...)
 	}
 	if t.options.Auth {
@@ -247,59 +288,6 @@ func (t *Testbed) Complete(ctx context.Context) error {
 		}
 	}
 	return t.connect(t.Target.Endpoints)
-}
-
-func (t *Testbed) enableAuth(ctx context.Context) error {
-	const root, machine = "root", "machine"
-	password := rand.Text()
-	t.rootLogin = root + ":" + password
-	for _, name := range []string{root, machine} {
-		_, userErr := t.Admin.UserAdd(ctx, name, password)
-		_, roleErr := t.Admin.RoleAdd(ctx, name)
-		_, grantErr := t.Admin.UserGrantRole(ctx, name, name)
-		if err := errors.Join(userErr, roleErr, grantErr); err != nil {
-			return err
-		}
-	}
-	_, permitErr := t.Admin.RoleGrantPermission(ctx, machine, dataset.Prefix, clientv3.GetPrefixRangeEnd(dataset.Prefix), clientv3.PermissionType(clientv3.PermReadWrite))
-	if err := t.addUsers(ctx, machine); err != nil {
-		return err
-	}
-	_, enableErr := t.Admin.AuthEnable(ctx)
-	var rootErr, machineErr error
-	t.adminToken, rootErr = t.logIn(ctx, root, password)
-	t.Target.Token, machineErr = t.logIn(ctx, machine, password)
-	return errors.Join(permitErr, enableErr, rootErr, machineErr)
-}
-
-func (t *Testbed) addUsers(ctx context.Context, role string) error {
-	t.Users = client.Users{Count: t.options.Users, Secret: rand.Text()}
-	var adding errgroup.Group
-	adding.SetLimit(runtime.NumCPU()) // each is a hash
-	for number := range t.Users.Count {
-		adding.Go(func() error {
-			name, password := t.Users.Login(number)
-			_, addErr := t.Admin.UserAdd(ctx, name, password)
-			_, grantErr := t.Admin.UserGrantRole(ctx, name, role)
-			return errors.Join(addErr, grantErr)
-		})
-	}
-	return adding.Wait()
-}
-
-// logIn gets one token for all connections: checking a password for each
-// would measure bcrypt.
-func (t *Testbed) logIn(ctx context.Context, name, password string) (string, error) {
-	anonymous, err := t.Target.Client()
-	if err != nil {
-		return "", err
-	}
-	defer anonymous.Close()
-	reply, err := anonymous.Authenticate(ctx, name, password)
-	if err != nil {
-		return "", fmt.Errorf("log in as %s: %w", name, err)
-	}
-	return reply.Token, nil
 }
 
 // AwaitLevel waits until every endpoint has, in its own file, all that has
@@ -362,6 +350,9 @@ func (t *Testbed) Close() {
 	t.disconnect()
 	if t.Cluster != nil {
 		t.Cluster.Close()
+	}
+	if t.Network != nil {
+		t.Network.Close()
 	}
 	if t.Dir != "" && !t.options.Keep {
 		_ = os.RemoveAll(t.Dir)

@@ -50,6 +50,9 @@ func (t *Testbed) DrainAndRestart(ctx context.Context, r *Replica, over time.Dur
 	}
 	drain := exec.CommandContext(ctx, command[0], "drain", r.Endpoint, "--over", over.String())
 	drain.Env = append(os.Environ(), "SWAPLINE_CACERT="+t.Target.CAFile, "SWAPLINE_USER="+t.rootLogin)
+	if t.Target.CertFile != "" {
+		drain.Args = append(drain.Args, "--cert", t.Target.CertFile, "--key", t.Target.CertFile)
+	}
 	if output, err := drain.CombinedOutput(); err != nil {
 		return fmt.Errorf("drain %s: %w: %s", r.Name, err, output)
 	}
