@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -143,4 +144,41 @@ func logHas(n *cluster.Node, text string) error {
 		return fmt.Errorf("the log does not say %q", text)
 	}
 	return nil
+}
+
+// The new list is a named pipe, so reading it takes as long as the test likes.
+//
+// Promises: access-3.
+func TestPeersAreNotHeardWhileARevocationListIsLate(t *testing.T) {
+	authority, ctx := certstest.Authority(t, "peers"), testContext(t)
+	lists := []string{authority.Revoke(t), authority.Revoke(t)}
+	c := clustertest.New(t, cluster.Options{Size: 2, TLS: true})
+	for i, n := range c.Nodes() {
+		pair := authority.Issue(t, n.Name)
+		check(t, n.StartWith([]string{
+			"--peer-cert-file", pair.CertFile, "--peer-key-file", pair.KeyFile,
+			"--peer-trusted-ca-file", certstest.Bundle(t, authority), "--peer-crl-file", lists[i],
+		}, nil))
+	}
+	put := func() error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, err := pb.NewKVClient(c.Node(1).Conn()).Put(ctx, &pb.PutRequest{Key: []byte("key")})
+		return err
+	}
+	check(t, cluster.Poll(ctx, put))
+
+	check(t, syscall.Mkfifo(lists[0]+".pipe", 0o600))
+	check(t, os.Rename(lists[0]+".pipe", lists[0]))
+	pipe, err := os.OpenFile(lists[0], os.O_WRONLY, 0) // which returns once the replica has begun to read
+	check(t, err)
+	defer pipe.Close()
+	time.Sleep(2 * time.Second) // the promised time
+	if put() == nil {
+		t.Error("a peer that may be revoked was heard")
+	}
+
+	certstest.Replace(t, lists[0], authority.Revoke(t))
+	check(t, pipe.Close())
+	check(t, cluster.Poll(ctx, put))
 }

@@ -20,4 +20,4 @@ The revoked ones are closed first, so their waiting calls never start. Peers' co
 Each turn of a connection makes two atomic loads, which [did not show in a timing](../surroundings/grpc-and-tcp-rules.md#cost).
 
 **Tests.** `TestARevocationLeavesMostOfItsTimeForReadingTheList` failed without the first fix. `TestRevocationInAHugeListStopsCallsInTimeOnAStarvedReplica`, `TestConnectionsAreHeldUntilALateListHasClosedTheRevoked`,
-`TestAHeldCallIsTakenUpOnlyIfItsConnectionIsKept` and `TestAHeldStreamIsSentNothing` failed without the second. The hold on peers' connections has no test of its own.
+`TestAHeldCallIsTakenUpOnlyIfItsConnectionIsKept`, `TestAHeldStreamIsSentNothing` and `TestPeersAreNotHeardWhileARevocationListIsLate` failed without the second.

@@ -15,7 +15,7 @@
 | Free space was counted in `f_bsize` | `f_frsize`, also for replies that wait on the disk | `TestFreeSpaceIsCountedInFragments` |
 | `EINTR` from `fdatasync` passed for a failed disk | The call is repeated, as are the other raw calls on the file | `TestOnlyAnInterruptedCallIsRepeated` |
 
-Each test failed with its fix taken out, but for the last, which checks only the loop. No real `EINTR` was provoked.
+Each test failed with its fix taken out, but for the last, which checks only the loop. For that one, `strace` also made every second `fdatasync` return `EINTR`: release 5 exited at its start, and this build took a write.
 
 A write that has started keeps its late answer. etcd's Go client may send a call again after `DeadlineExceeded`.
 
