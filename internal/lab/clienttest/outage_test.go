@@ -4,7 +4,6 @@ package clienttest
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestNodesShortLeaseOutlastsAnOutage(t *testing.T) {
@@ -31,9 +29,7 @@ func TestNodesShortLeaseOutlastsAnOutage(t *testing.T) {
 	if fate := <-script.lines; fate != "kept" {
 		t.Fatalf("with the breaker off, the client printed %q", fate)
 	}
-	var fault error
 	if <-script.lines != "kept" {
-		fault = errors.New("the lease ended while the client's breaker was open")
+		t.Error("the lease ended while the client's breaker was open")
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -114,7 +114,7 @@ func RequireEmpty(dataDir string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	allowed := []string{datadir.RestoringName, lockName, datadir.KeptName, "lost+found"}
+	allowed := []string{datadir.RestoringName, lockName, datadir.KeptName, datadir.ServedName, "lost+found"}
 	if datadir.Tripwire(dataDir) != "" {
 		allowed = append(allowed, datadir.EtcdName)
 	}

@@ -1,6 +1,7 @@
 // Package datadir lays out a replica's data directory:
 //
 //	lock                    held while a process uses the directory
+//	served                  empty; its time is when the cluster last served
 //	replica/identity.json   who this disk is
 //	replica/log/            the raft log
 //	replica/state/          the storage file

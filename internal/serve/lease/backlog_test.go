@@ -2,6 +2,7 @@ package lease
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,7 +26,8 @@ func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 		store, began := statetest.New(t), time.Now()
 		var proposed [3]atomic.Bool
 		timers := NewTimers(TimerOptions{
-			Pin: store.Pin, HasLeader: func() bool { return true }, IsLeader: func() bool { return true }, Slowdown: func() int { return 1 },
+			Redials: NewRedials(func() bool { return true }, new(serviceRecord), slog.New(slog.DiscardHandler)),
+			Pin:     store.Pin, HasLeader: func() bool { return true }, IsLeader: func() bool { return true }, Slowdown: func() int { return 1 },
 			LateSomewhere: func() bool { return false },
 			Progress:      func() (applied, committed uint64) { return uint64(time.Since(began)), uint64(time.Since(began) + lag) },
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {

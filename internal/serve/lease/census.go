@@ -123,7 +123,7 @@ func (t *Timers) pick(at time.Duration, least int, matches func(timer) bool) (co
 }
 
 // census counts the machines, and those of them that were silent at a time. It may count none if too few were.
-// The quiet ones are not due, but have been unheard for as long as makes some other silent.
+// The quiet ones are not due, but have been unheard for as long as makes most of the silent ones so.
 func (t *Timers) census(at time.Duration) (silent, all int, quiet map[uint32]bool) {
 	type machine struct{ heard, patience time.Duration }
 	machines := map[uint32]machine{}
@@ -134,27 +134,33 @@ func (t *Timers) census(at time.Duration) (silent, all int, quiet map[uint32]boo
 		}
 		machines[one.holder.client] = m
 	}
-	least, quiet := time.Duration(math.MaxInt64), map[uint32]bool{}
+	var ofSilent []time.Duration
 	for _, m := range machines {
 		if at-m.heard > m.patience {
-			silent, least = silent+1, min(least, m.patience)
+			ofSilent = append(ofSilent, m.patience)
 		}
 	}
+	if len(ofSilent) == 0 {
+		return 0, len(machines), nil
+	}
+	slices.Sort(ofSilent)
+	usualPatience := ofSilent[len(ofSilent)/2]
+	quiet = map[uint32]bool{}
 	for client, m := range machines {
-		if unheard := at - m.heard; unheard > least && unheard <= m.patience {
+		if unheard := at - m.heard; unheard > usualPatience && unheard <= m.patience {
 			quiet[client] = true
 		}
 	}
-	return silent, len(machines), quiet
+	return len(ofSilent), len(machines), quiet
 }
 
-// departures asks the replicas, unless it has just done so.
-func (t *Timers) departures(ctx context.Context) Departures {
+// presence asks the replicas, unless it has just done so.
+func (t *Timers) presence(ctx context.Context) Presence {
 	if time.Since(t.askedAt) > rollCallRest {
-		t.departed = t.opts.Departures(ctx)
+		t.present = t.opts.Presence(ctx)
 		t.askedAt = time.Now()
 	}
-	return t.departed
+	return t.present
 }
 
 // holdForOutage is for a leader that found leases due at a time. It reports whether they must be held instead.
@@ -164,8 +170,10 @@ func (t *Timers) holdForOutage(ctx context.Context, at time.Duration) (bool, err
 	}
 	last, _ := t.Hold()
 	silent, all, quiet := t.census(at)
-	if silent >= leastSilent && 2*silent <= all && 2*silent > all-len(quiet) && t.opts.Departures != nil { // the quiet ones decide
-		all -= t.departures(ctx).among(quiet)
+	certain := all - len(quiet)
+	if silent >= leastSilent && 2*silent <= all && 2*silent > certain {
+		// The quiet ones decide. Only those count that show that they are there: in doubt, leases are held.
+		all = certain + t.presence(ctx).among(quiet)
 	}
 	if silent >= leastSilent && 2*silent > all {
 		return true, t.opts.ChangeHold(ctx, state.HoldAutomatically(last, t.opts.AutoHold, silent, all))

@@ -2,11 +2,9 @@ package lease
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -87,9 +85,44 @@ func TestAThirdOfAFleetExpiresThoughHalfHaveOnlyLongLeases(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		const machines, dead = 2 * fleetSize, 2 * fleetSize / 3
 		f.addLongLeases(fleetSize)
+		f.openStreams(fleetSize, answering)
 		f.run(fleetSize, fleetTTL)
 		f.run(fleetSize-dead, 2*fleetTTL)
 		f.expect(machines-dead, false)
+	})
+}
+
+// A peerState says whether a stream's client answers pings.
+type peerState bool
+
+const answering, dark peerState = true, false
+
+func (p peerState) StillAwaited(limit time.Duration) bool {
+	if p == dark {
+		time.Sleep(limit)
+	}
+	return bool(p)
+}
+
+// openStreams gives a keep-alive stream to so many of the further connections.
+func (f *fleet) openStreams(count int64, peer peerState) {
+	for client := int64(fleetSize + 1); client <= fleetSize+count; client++ {
+		visit := new(Visit)
+		f.attendance.Enter(visit, uint32(client), peer)
+		f.attendance.Answered(visit)
+	}
+}
+
+// The fleet's clients have spread their leases over several connections, whose streams the replicas still have.
+//
+// Promises: access-19.
+func TestAFleetThatHasGoneDarkWithLongLeasesIsHeld(t *testing.T) {
+	withFleet(t, func(f *fleet) {
+		f.addLongLeases(2 * fleetSize)
+		f.openStreams(2*fleetSize, dark)
+		f.run(fleetSize, fleetTTL)
+		f.run(0, 2*fleetTTL)
+		f.expect(3*fleetSize, true)
 	})
 }
 
@@ -111,6 +144,7 @@ func (f *fleet) letLeasesRunOut(count int64) {
 func TestAThirdOfAFleetExpiresThoughTheRestHaveLetLeasesRunOut(t *testing.T) {
 	withFleet(t, func(f *fleet) {
 		f.letLeasesRunOut(2 * fleetSize)
+		f.openStreams(2*fleetSize, answering)
 		f.run(0, 2*fleetTTL)
 		f.expect(2*fleetSize, false)
 	})
@@ -132,11 +166,7 @@ func TestAFleetThatHasAbandonedLongLeasesIsHeld(t *testing.T) {
 				c.abandon(f, c.long)
 				f.run(fleetSize, fleetTTL)
 				f.run(c.left, 2*fleetTTL)
-				var err error
-				if lost := int(fleetSize+c.long) - f.leases(); lost > 0 {
-					err = fmt.Errorf("%d leases have ended", lost)
-				}
-				knownbug.Fails(f.t, err)
+				f.expect(int(fleetSize+c.long), true)
 			})
 		})
 	}

@@ -90,6 +90,7 @@ func TestAThirdOfAFleetExpiresBesideLongLeases(t *testing.T) {
 					f.leaveLongLeases(1)
 				} else {
 					f.addLongLeases(c.long)
+					f.openStreams(c.long, answering)
 				}
 				f.run(fleetSize, fleetTTL)
 				f.run(c.left, 2*fleetTTL)

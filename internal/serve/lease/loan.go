@@ -27,6 +27,7 @@ func (t *Timers) Borrow(ctx context.Context, ask func(context.Context, []byte) (
 	for {
 		select {
 		case <-t.late:
+		case <-t.opts.Redials.began:
 		case <-ctx.Done():
 			return
 		}
@@ -46,8 +47,12 @@ func (t *Timers) borrow(ctx context.Context, ask func(context.Context, []byte) (
 		return decodeLoan(reply)
 	}
 	page, err := fetch(loan{})
-	if err != nil || page.rest == 0 {
+	if err != nil {
 		return err
+	}
+	t.opts.Redials.borrow(page.redials)
+	if page.rest == 0 {
+		return nil
 	}
 	if err := t.awaitApplied(ctx, page.applied); err != nil { // a backlog restarts timers that are old at the leader
 		return err
@@ -107,6 +112,7 @@ func (t *Timers) Lend(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	page, err := t.pageBefore(request.rest)
 	page.applied, _ = t.opts.Progress()
+	page.redials = t.opts.Redials.lend()
 	return page.encode(), err
 }
 
@@ -147,6 +153,7 @@ type loan struct {
 	applied uint64 // by the sender
 	rest    uint64 // how many timers come before the page
 	timers  []lentTimer
+	redials redialWait
 }
 
 type lentTimer struct {
@@ -165,10 +172,14 @@ const (
 	leftField
 	clientField
 	formerField
+	outageField
+	redialField
 )
 
 func (l loan) encode() []byte {
 	b := schema.AppendUintField(schema.AppendUintField(nil, appliedField, l.applied), restField, l.rest)
+	b = schema.AppendUintField(b, outageField, uint64(l.redials.past))
+	b = schema.AppendUintField(b, redialField, uint64(l.redials.left))
 	for _, one := range l.timers {
 		switch b = schema.AppendUintField(b, idField, uint64(one.id)); {
 		case one.client == 0:
@@ -191,6 +202,10 @@ func decodeLoan(b []byte) (l loan, _ error) {
 			l.applied = f.Uint
 		case restField:
 			l.rest = f.Uint
+		case outageField:
+			l.redials.past = time.Duration(f.Uint)
+		case redialField:
+			l.redials.left = time.Duration(f.Uint)
 		case idField:
 			next = lentTimer{id: int64(f.Uint)}
 		case clientField:

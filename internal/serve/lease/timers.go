@@ -58,8 +58,10 @@ type TimerOptions struct {
 	Stamp, Expire func(context.Context, []state.LeaseStamp) error
 	// ChangeHold does the same for a change of the hold.
 	ChangeHold func(context.Context, state.Command) error
-	// Departures, if set, asks every replica. It may wait.
-	Departures func(context.Context) Departures
+	// Presence asks every replica. It may wait.
+	Presence func(context.Context) Presence
+	// Redials holds expiries back after an outage.
+	Redials *Redials
 	// AutoHold is how long to hold the leases when most machines fall silent. Zero never does.
 	AutoHold time.Duration
 	Logger   *slog.Logger
@@ -68,14 +70,14 @@ type TimerOptions struct {
 
 // Timers knows how long each lease has left and, on the leader, ends those that run out.
 type Timers struct {
-	opts     TimerOptions
-	wake     wait.Signal
-	late     wait.Signal // the timers may be well behind the leader's
-	expired  prometheus.Counter
-	applier  applierWatch
-	cutoff   *cutoff // nil unless leases are due; it belongs to Run, as do the next two
-	departed Departures
-	askedAt  time.Time
+	opts    TimerOptions
+	wake    wait.Signal
+	late    wait.Signal // the timers may be well behind the leader's
+	expired prometheus.Counter
+	applier applierWatch
+	cutoff  *cutoff // nil unless leases are due; it belongs to Run, as do the next two
+	present Presence
+	askedAt time.Time
 
 	mu      sync.Mutex
 	clock   clock
@@ -113,6 +115,8 @@ func NewTimers(opts TimerOptions) *Timers {
 	t.hold.log = opts.Logger
 	declare.GaugeFunc("swapline_lease_hold_seconds", "What is left of the hold that keeps leases from expiring, or 0.",
 		func() float64 { _, left := t.Hold(); return left.Seconds() })
+	declare.GaugeFunc("swapline_lease_redial_seconds", "How much longer leases wait for clients after an outage, or 0.",
+		func() float64 { return opts.Redials.Left().Seconds() })
 	declare.GaugeFunc("swapline_leases", "Leases being timed.",
 		func() float64 { return float64(t.count()) })
 	return t
@@ -243,10 +247,12 @@ func (t *Timers) finishRebuild() error {
 	return err
 }
 
+func (t *Timers) mayExpire() bool { return t.opts.IsLeader() && t.opts.Redials.Left() == 0 }
+
 // expireDue ends the leases that are due, and reports whether to look again at once.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	now, applied, committed := t.look()
-	if !t.opts.IsLeader() || t.cutoff == nil && len(t.due(now, 1)) == 0 {
+	if !t.mayExpire() || t.cutoff == nil && len(t.due(now, 1)) == 0 {
 		t.cutoff = nil
 		return false
 	}
@@ -283,7 +289,7 @@ func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
 	var batches errgroup.Group
 	batches.SetLimit(expiriesInFlight)
 	for some := range slices.Chunk(all, expiryBatch) {
-		if ctx.Err() != nil || !t.opts.IsLeader() {
+		if ctx.Err() != nil || !t.mayExpire() {
 			break
 		}
 		batches.Go(func() error { return t.expire(ctx, at, some) })

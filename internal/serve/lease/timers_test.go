@@ -29,6 +29,8 @@ type fixture struct {
 	t                        *testing.T
 	timers                   *Timers
 	leaderless, follower     atomic.Bool
+	record                   serviceRecord
+	attendance               Attendance
 	applying                 wait.Mutex
 	lateSomewhere            atomic.Bool
 	slowdown                 atomic.Int64
@@ -39,7 +41,11 @@ type fixture struct {
 func withTimers(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Store: statetest.New(t), t: t}
+		serving := func() bool { return !f.leaderless.Load() }
+		redials := NewRedials(serving, &f.record, slog.New(slog.DiscardHandler))
 		f.timers = NewTimers(TimerOptions{
+			Redials:  redials,
+			Presence: func(context.Context) Presence { return f.attendance.Ping() },
 			Pin: func() *backend.View {
 				defer interrupt(&f.onPin, nil)
 				return f.Pin()
@@ -74,6 +80,7 @@ func withTimers(t *testing.T, test func(*fixture)) {
 		f.Published = func(_ *backend.View, fx state.Effects) { f.timers.Applied(&fx) }
 		var running sync.WaitGroup
 		running.Go(func() { f.timers.Run(t.Context()) })
+		running.Go(func() { redials.Run(t.Context()) })
 		t.Cleanup(running.Wait)
 		synctest.Wait()
 		test(f)
@@ -196,14 +203,14 @@ func TestLongestTTLDoesNotOverflow(t *testing.T) {
 
 func TestOutageDoesNotCount(t *testing.T) {
 	withTimers(t, func(f *fixture) {
-		f.grant(1, 10)
+		f.grant(1, 100) // which outlasts the wait for clients to dial
 		time.Sleep(4 * time.Second)
 		synctest.Wait()
 		f.leaderless.Store(true)
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		f.leaderless.Store(false)
-		f.expectEndAfter(6 * time.Second)
+		f.expectEndAfter(96 * time.Second)
 	})
 }
 
@@ -219,12 +226,12 @@ func TestTimeBeforeAnOutageWasNoticedIsGivenBack(t *testing.T) {
 			synctest.Wait()
 			f.leaderless.Store(false)
 		}
-		f.grant(1, 10)
+		f.grant(1, 100) // which outlasts the wait for clients to dial
 		time.Sleep(4 * time.Second)
 		outage(time.Minute)
 		time.Sleep(4 * time.Second)
 		outage(time.Second) // a short one gives back only its own length
-		f.expectEndAfter((10 - 4 + 3 - 4 + 1) * time.Second)
+		f.expectEndAfter((100 - 4 + 3 - 4 + 1) * time.Second)
 	})
 }
 
@@ -268,7 +275,7 @@ func TestHolderHasTimeToReturnAfterAnOutage(t *testing.T) {
 		f.grant(1, 3)
 		time.Sleep(3*time.Second + time.Millisecond)
 		f.leaderless.Store(true)
-		time.Sleep(time.Minute)
+		time.Sleep(2 * time.Second) // too short for a wait for clients to dial
 		f.leaderless.Store(false)
 		f.expectEndAfter(grace - checkInterval)
 	})

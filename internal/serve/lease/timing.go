@@ -29,6 +29,19 @@ const (
 	loanPoll = 20 * time.Millisecond
 )
 
+// For redial.go.
+const (
+	// leastOutage is longer than an election. The grace covers a shorter one. A restart counts
+	// as at least this, which outlasts with the margin the 5 s for which Node's client shuns an endpoint.
+	leastOutage = 3 * time.Second
+	// longestRedial is the longest pause between a gRPC client's dials, with its jitter.
+	longestRedial = 144 * time.Second
+	// redialMargin is for connecting, logging in and renewing.
+	redialMargin = 4 * time.Second
+	// recordInterval is how often the record is brought up to date.
+	recordInterval = time.Second
+)
+
 // For renewer.go.
 const (
 	// commitTimeout, beyond what any commit takes, leaves a client with a 5 s TTL time to renew elsewhere.
@@ -62,8 +75,10 @@ const (
 
 // For attendance.go.
 const (
-	// A client that keeps a stream for lastingStream after its first answer means to renew on it again.
+	// A client that has kept a stream for lastingStream means to renew on it.
 	lastingStream = time.Second
+	// pingLimit is how long it has to answer a ping. The leader waits longer than that for a replica.
+	pingLimit = 400 * time.Millisecond
 	// rollCallRest is how long the replicas' answers serve, so that a silent one does not hold up every expiry.
 	rollCallRest = 2 * time.Second
 )

@@ -12,16 +12,16 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-// RollCall takes every replica's [lease.Departures] to the leader.
+// RollCall takes every replica's [lease.Presence] to the leader.
 type RollCall struct {
 	lease.Attendance
 	peers        members.Peers
 	readReplicas func(context.Context) []census.Card
 }
 
-// Serve answers [peer.CallDepartures].
+// Serve answers [peer.CallPresence].
 func (r *RollCall) Serve(context.Context, []byte) ([]byte, error) {
-	own := r.Departures()
+	own := r.Ping()
 	reply := schema.AppendInt(nil, int64(own.Unnamed))
 	for _, client := range own.Clients {
 		reply = schema.AppendInt(reply, int64(client))
@@ -29,27 +29,29 @@ func (r *RollCall) Serve(context.Context, []byte) ([]byte, error) {
 	return reply, nil
 }
 
-// take leaves out replicas that are silent, whose connections then all count.
-func (r *RollCall) take(ctx context.Context) lease.Departures {
+// take leaves out the replicas that do not answer, so their connections count as gone.
+func (r *RollCall) take(ctx context.Context) lease.Presence {
 	var (
 		asking    sync.WaitGroup
+		all       lease.Presence
 		ofMembers []*members.Answer
 		readers   []state.Member
 	)
-	asking.Go(func() { ofMembers = r.peers.AskOthers(ctx, peer.CallDepartures) })
+	asking.Go(func() { all = r.Ping() })
+	asking.Go(func() { ofMembers = r.peers.AskOthers(ctx, peer.CallPresence) })
 	for _, card := range r.readReplicas(ctx) {
 		readers = append(readers, state.Member{ID: card.ID, PeerURLs: card.PeerURLs})
 	}
-	answers, all := r.peers.AskEach(ctx, readers, peer.CallDepartures), r.Departures()
+	ofReaders := r.peers.AskEach(ctx, readers, peer.CallPresence)
 	asking.Wait()
-	for _, a := range append(answers, ofMembers...) {
-		d := schema.Decoder{Rest: a.Reply}
+	for _, answer := range append(ofReaders, ofMembers...) {
+		d := schema.Decoder{Rest: answer.Reply}
 		unnamed, clients := int(d.Int()), all.Clients
 		for len(d.Rest) > 0 && !d.Bad {
 			clients = append(clients, uint32(d.Int()))
 		}
-		if a.Err == nil && !d.Bad {
-			all = lease.Departures{Clients: clients, Unnamed: all.Unnamed + unnamed}
+		if answer.Err == nil && !d.Bad {
+			all = lease.Presence{Clients: clients, Unnamed: all.Unnamed + unnamed}
 		}
 	}
 	return all

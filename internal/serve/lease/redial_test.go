@@ -1,0 +1,114 @@
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+type serviceRecord struct{ served atomic.Pointer[time.Time] }
+
+func (r *serviceRecord) LastServed() time.Time {
+	if served := r.served.Load(); served != nil {
+		return *served
+	}
+	return time.Time{}
+}
+
+func (r *serviceRecord) NoteServed(at time.Time) error {
+	r.served.Store(&at)
+	return nil
+}
+
+func (f *fixture) outage(length time.Duration) {
+	f.leaderless.Store(true)
+	time.Sleep(length)
+	f.leaderless.Store(false)
+}
+
+// restartedAfter returns the Redials of a new process on the same disk, which starts after some time.
+func (f *fixture) restartedAfter(down time.Duration) *Redials {
+	f.leaderless.Store(true) // the old one records nothing more
+	time.Sleep(down)
+	return NewRedials(func() bool { return true }, &f.record, slog.New(slog.DiscardHandler))
+}
+
+func (f *fixture) expectWait(r *Redials, want time.Duration) {
+	f.t.Helper()
+	if left := r.Left(); left < want || left > want+2*recordInterval {
+		f.t.Errorf("leases wait for %v, want %v", left, want)
+	}
+}
+
+// Promises: lease-3, lease-9.
+func TestLeasesWaitForAboutAsLongAsAnOutageLasted(t *testing.T) {
+	for outage, wait := range map[time.Duration]time.Duration{
+		10 * time.Second:  10 * time.Second,
+		130 * time.Second: 130 * time.Second,
+		time.Hour:         longestRedial,
+	} {
+		withTimers(t, func(f *fixture) {
+			f.grant(1, 5)
+			time.Sleep(time.Second)
+			f.outage(outage)
+			f.expectEndAfter(wait + redialMargin)
+		})
+	}
+}
+
+func TestALeaseAgesWhileClientsDialAgain(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		time.Sleep(time.Second)
+		f.grant(1, 60)
+		f.outage(20 * time.Second)
+		f.expectEndAfter(60 * time.Second)
+	})
+}
+
+// Promises: lease-3.
+func TestARestartedReplicaKnowsHowLongItWasDown(t *testing.T) {
+	for _, down := range []time.Duration{0, time.Minute} {
+		withTimers(t, func(f *fixture) {
+			time.Sleep(time.Hour) // with no lease
+			f.expectWait(f.restartedAfter(down), max(down, leastOutage)+redialMargin)
+		})
+	}
+}
+
+// Promises: lease-3.
+func TestASecondOutageFindsClientsStillAsleep(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		time.Sleep(time.Minute)
+		f.outage(100 * time.Second)
+		time.Sleep(10 * time.Second)
+		f.expectWait(f.restartedAfter(2*time.Second), 112*time.Second+redialMargin)
+	})
+}
+
+func TestAnOutageIsForgottenOnceClientsHaveHadTheirTime(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		time.Sleep(time.Minute)
+		f.outage(100 * time.Second)
+		time.Sleep(110 * time.Second)
+		f.expectWait(f.restartedAfter(5*time.Second), 5*time.Second+redialMargin)
+	})
+}
+
+// Promises: lease-12.
+func TestAMemberThatWasAwayTakesTheLeadersWait(t *testing.T) {
+	for _, leaders := range []redialWait{{}, {past: time.Minute, left: 30 * time.Second}} {
+		withTimers(t, func(f *fixture) {
+			time.Sleep(time.Minute)
+			f.follower.Store(true)
+			f.outage(time.Hour)
+			err := f.timers.borrow(f.t.Context(), func(context.Context, []byte) ([]byte, error) {
+				return loan{redials: leaders}.encode(), nil
+			})
+			if got := f.timers.opts.Redials.lend(); err != nil || got != leaders {
+				f.t.Errorf("its wait is %+v, want %+v: %v", got, leaders, err)
+			}
+		})
+	}
+}
