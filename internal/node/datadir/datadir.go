@@ -23,14 +23,16 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // Dir is a locked data directory.
 type Dir struct {
-	path string
-	lock io.Closer
+	path       string
+	lock       io.Closer
+	lastServed time.Time
 }
 
 // Disk is the path of one replica's files: Dir.Live or Dir.Doubted.
@@ -64,6 +66,7 @@ func Open(path string) (*Dir, error) {
 	if err := d.settleNext(); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	d.lastServed = d.findLastServed()
 	return d, nil
 }
 

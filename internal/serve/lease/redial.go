@@ -91,7 +91,7 @@ func (r *Redials) look(now time.Time) {
 	restarted := r.servedAt.IsZero()
 	switch {
 	case restarted && r.since.IsZero():
-		// This is a new cluster, or one that has kept no record.
+		// This is a new disk.
 	case restarted || now.Sub(r.servedAt) >= leastOutage:
 		if r.since.IsZero() {
 			r.since = r.servedAt
