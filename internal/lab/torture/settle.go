@@ -24,7 +24,8 @@ func (w *Workload) settle(ctx context.Context) {
 	w.everywhere(func(r *replica) {
 		w.await(ctx, r.index, "serve its own file", wait, func(ctx context.Context) error { return w.readAll(ctx, r) })
 	})
-	w.await(ctx, history.Recorder, "end the abandoned leases", longestTTL*time.Second+leaseGrace, w.leasesEnded)
+	leaseTime := max(longestTTL*time.Second, w.redialWait(ctx)) + leaseGrace
+	w.await(ctx, history.Recorder, "end the abandoned leases", leaseTime, w.leasesEnded)
 	if !w.shared() {
 		w.await(ctx, history.Recorder, "reach one applied index", wait, w.hashWholeState)
 	}
@@ -41,6 +42,22 @@ func (w *Workload) settle(ctx context.Context) {
 		})
 	})
 	w.finishWatches(ctx)
+}
+
+// redialWait returns how much longer leases may wait for clients to dial after an outage. That is about
+// as long as the outage, which was within the run. Where the replicas can be asked, it is no more than they announce.
+func (w *Workload) redialWait(ctx context.Context) time.Duration {
+	const longest = 148 * time.Second
+	allowed := min(time.Since(w.began), longest)
+	if w.rig == nil {
+		return allowed
+	}
+	var announced float64
+	for _, voter := range w.rig.Voters() {
+		metrics, _ := voter.Metrics(ctx) // one that does not answer announces nothing
+		announced = max(announced, metrics["swapline_lease_redial_seconds"])
+	}
+	return min(allowed, time.Duration(announced*float64(time.Second)))
 }
 
 // shared reports whether others use the cluster, so that it may never be at rest.
