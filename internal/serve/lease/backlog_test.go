@@ -25,9 +25,13 @@ func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, began := statetest.New(t), time.Now()
 		var proposed [3]atomic.Bool
+		redials := NewRedials(func() bool { return true }, new(serviceRecord), slog.New(slog.DiscardHandler))
 		timers := NewTimers(TimerOptions{
-			Redials: NewRedials(func() bool { return true }, new(serviceRecord), slog.New(slog.DiscardHandler)),
-			Pin:     store.Pin, HasLeader: func() bool { return true }, IsLeader: func() bool { return true }, Slowdown: func() int { return 1 },
+			Redials:       redials,
+			Pin:           store.Pin,
+			HasLeader:     func() bool { return true },
+			IsLeader:      func() bool { return true },
+			Slowdown:      func() int { return 1 },
 			LateSomewhere: func() bool { return false },
 			Progress:      func() (applied, committed uint64) { return uint64(time.Since(began)), uint64(time.Since(began) + lag) },
 			Expire: func(_ context.Context, stamps []state.LeaseStamp) error {
