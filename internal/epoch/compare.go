@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// ErrForked is matched by the error that ends a replica whose cluster has gone on with another history.
+// ErrForked is matched by the error that refuses a file of another history, or ends a replica whose history was
+// given up.
 var ErrForked = errors.New("the cluster has another history")
 
 // A Relation says what another history is to one's own.
@@ -29,6 +30,13 @@ const (
 
 func (r Relation) String() string {
 	return [...]string{"unknown", "equal", "behind", "ahead", "contending", "forked"}[r]
+}
+
+// Conflict reports whether two replicas cannot be of one history. leads is the term that
+// one's own replica leads, or zero. The other's history must have been read before one's own.
+func Conflict(own History, leads uint64, other History) bool {
+	// Only a leader that was reverted with its memory can meet a replica that has more of its term.
+	return Compare(own, other) == Forked || leads != 0 && other.Newest().Term == leads && other.Last > own.Last
 }
 
 // Compare says what the other history is to one's own.
@@ -118,45 +126,6 @@ func Confirms(own, other History, index uint64) bool {
 		return false
 	}
 	return Compare(own, other) != Forked && min(own.Committed, index) <= other.Committed
-}
-
-// Elder reports whether a is known to have been there before b forked from it, so that b
-// began on a disk that was rolled back. It never holds both ways, whatever the clocks said.
-func Elder(a, b History) bool {
-	at := ForkPoint(a, b)
-	ours, theirs := a.At(at), b.At(at)
-	if ours.First != theirs.First { // one of them cut short an epoch in which the other went on
-		return ours.First < theirs.First && ours.ID != 0
-	}
-	// A clock that had gone back since the last common epoch shows nothing.
-	return ours.Opened != 0 && a.At(ours.First-1).Opened <= ours.Opened && ours.Opened < theirs.Opened
-}
-
-// LostIn takes two forked histories, of which the other is all committed. If that shows own to have lost entries, it returns
-// where the last epoch that they share began, which is the same whichever replica shows it. Otherwise it returns zero.
-func LostIn(own, other History) uint64 {
-	if shared := slices.IndexFunc(own.Epochs, other.Newest().Is); shared >= 0 && other.Newest().ID != 0 {
-		return own.Epochs[shared].First
-	}
-	if Elder(other, own) {
-		return own.At(ForkPoint(own, other) - 1).First
-	}
-	return 0
-}
-
-// OverruledIn is LostIn where own went on in the shared epoch, yet had its next leader after the other's.
-// Its further entries may be a failed leader's last, which the other overruled, and which a revert has brought back.
-// Before version 4 no clock orders two leaders, so a fork from then counts unless own went on, or the other is still that old.
-func OverruledIn(own, other History) uint64 {
-	at := ForkPoint(own, other)
-	shared, theirs, next := own.At(at), other.At(at), own.begunBy(at)
-	if shared.First < at && theirs.ID != 0 && next < len(own.Epochs) && theirs.Opened < own.Epochs[next].Opened {
-		return shared.First
-	}
-	if at != 0 && theirs.ID == 0 && shared.First == at && len(other.Digests.Sums) > 0 {
-		return own.At(at - 1).First
-	}
-	return 0
 }
 
 // Rank is [Compare]. Where the two histories are too far apart to show a fork, as those

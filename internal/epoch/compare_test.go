@@ -62,25 +62,15 @@ func TestCompare(t *testing.T) {
 	}
 }
 
-func TestElder(t *testing.T) {
-	common := History{Epochs: []Epoch{{First: 1, Term: 1, ID: 1, Opened: 100}}, Committed: 9, Last: 9}
-	branch := func(first, id uint64, opened int64) History {
-		return common.Open(Epoch{First: first, Term: 2, ID: id, Opened: opened}).Leading()
-	}
-	for name, c := range map[string]struct {
-		a, b History
-		want bool
-	}{
-		"opened earlier":              {branch(10, 2, 200), branch(10, 3, 300), true},
-		"cut short, by any clock":     {branch(10, 2, 300), branch(8, 3, 200), true},
-		"opened at once":              {branch(10, 2, 200), branch(10, 3, 200), false},
-		"a clock that had gone back":  {branch(10, 2, 50), branch(10, 3, 300), false},
-		"from before epochs had time": {branch(10, 0, 0), branch(10, 3, 300), false},
-		"the fork is forgotten":       {branch(10, 2, 200).Since(10), branch(10, 3, 300), false},
-	} {
-		if got, back := Elder(c.a, c.b), Elder(c.b, c.a); got != c.want || back {
-			t.Errorf("%s: got %v, and %v the other way, want %v", name, got, back, c.want)
+func TestOnlyALeaderConflictsWithMoreOfItsOwnTerm(t *testing.T) {
+	own, longer := history(20, 20, 5, 2, 72), history(20, 21, 5, 2, 72)
+	for leads, want := range map[uint64]bool{0: false, 2: true, 3: false} {
+		if got := Conflict(own, leads, longer); got != want {
+			t.Errorf("leading term %d: got %v", leads, got)
 		}
+	}
+	if Conflict(longer, 2, own) {
+		t.Error("a leader conflicts with a follower that lags")
 	}
 }
 
@@ -174,15 +164,14 @@ func TestCompareAgreesWithTheEntries(t *testing.T) {
 			seen[got], seen[partial] = true, true
 			differ := shared < min(a.committed, b.committed)
 			for property, holds := range map[string]bool{
-				"it is the same from both sides":       Compare(other, own) == reversed(got),
-				"whole histories can be compared":      got != Unknown,
-				"equal means the same entries":         got == Equal == slices.Equal(a.log, b.log),
-				"a prefix is behind":                   shared < len(b.log) || shared == len(a.log) || got == Behind,
-				"different commits are a fork":         !differ || got == Forked,
-				"forgetting passes no fork for a lag":  !differ || partial == Forked || partial == Unknown,
-				"only a rollback forks":                rollBack || got != Forked && partial != Forked,
-				"one behind has no commit of its own":  rollBack || got != Behind || b.shares(truth) <= shared,
-				"at most one of two forks is an elder": !Elder(own, other) || !Elder(other, own),
+				"it is the same from both sides":      Compare(other, own) == reversed(got),
+				"whole histories can be compared":     got != Unknown,
+				"equal means the same entries":        got == Equal == slices.Equal(a.log, b.log),
+				"a prefix is behind":                  shared < len(b.log) || shared == len(a.log) || got == Behind,
+				"different commits are a fork":        !differ || got == Forked,
+				"forgetting passes no fork for a lag": !differ || partial == Forked || partial == Unknown,
+				"only a rollback forks":               rollBack || got != Forked && partial != Forked,
+				"one behind has no commit of its own": rollBack || got != Behind || b.shares(truth) <= shared,
 			} {
 				if !holds {
 					t.Fatalf("seed %d: not true that %s: %v, or %v in part, for\n%+v\n%+v", seed, property, got, partial, own, other)
@@ -205,7 +194,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if Compare(own, h) != reversed(Compare(h, own)) || Elder(own, h) && Elder(h, own) {
+		if Compare(own, h) != reversed(Compare(h, own)) {
 			t.Errorf("%+v looks different from each side", h)
 		}
 		var back History

@@ -25,7 +25,7 @@ type Epoch struct {
 	Term  uint64
 	// ID is zero before cluster version 4, when the term has a random part instead.
 	ID uint64
-	// Opened is the leader's wall clock in Unix milliseconds, or zero. Only [Elder] reads it.
+	// Opened is the leader's wall clock in Unix milliseconds, or zero. It ranks no histories.
 	Opened int64
 }
 

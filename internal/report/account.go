@@ -94,6 +94,8 @@ func (a *Account) whyNoWrites() string {
 	switch {
 	case !a.Health.Quorate():
 		return "the leader does not hear a majority"
+	case a.Self.Store.Forked():
+		return "replicas have different histories"
 	case a.Self.Store.Disputed():
 		return "the voters' states differ"
 	case a.Self.Outdated():

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/compat"
@@ -26,6 +27,7 @@ var (
 
 // Self says what this replica is, and whether it can serve.
 type Self struct {
+	Forks      *fork.Examiner
 	Name       string
 	QuotaBytes int64
 	Store      *store.Store
@@ -124,10 +126,10 @@ func (r *Self) Identity() (cluster, member, term uint64) {
 	return id.Cluster, id.Member, way.Term
 }
 
-// Standstill says why a majority that runs elects no leader, or returns nil.
+// Standstill says why the replica waits for an operator or an absent voter, or returns nil.
 func (r *Self) Standstill() error {
-	if r.Node == nil {
-		return nil
+	if reason := r.Forks.Reason(); reason != nil || r.Node == nil {
+		return reason
 	}
 	return r.Node.Standstill()
 }

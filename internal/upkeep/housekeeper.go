@@ -25,7 +25,10 @@ type Housekeeper struct {
 func (h *Housekeeper) Run(ctx context.Context) {
 	for pause := catchUpPause; wait.Beat(ctx, pause); {
 		chores := h.Chores
-		if h.Replica.Store.Disputed() {
+		if h.Replica.Store.Forked() {
+			h.Audit.Withdraw()
+			chores = nil
+		} else if h.Replica.Store.Disputed() {
 			h.Audit.Withdraw() // any watchers that came in as the mismatch began
 			chores = []Chore{h.Audit.Tend}
 		} else if !h.CaughtUp() {

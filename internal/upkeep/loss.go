@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// A Loss has the cluster skip the revisions of a history that an operator has given up.
+// A Loss has the cluster skip the revisions of a history that an operator has given up on release 5.
 // A watcher of either history is then told to read afresh, and no fencing token is repeated any more.
 type Loss struct {
 	Replica

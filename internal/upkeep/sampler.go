@@ -49,7 +49,7 @@ func (s *Sampler) Run(ctx context.Context) {
 			flushed, quiet = now, 0
 		}
 		switch {
-		case flushed <= max(s.through, first) || quiet > keptSamples || s.Store.Disputed():
+		case flushed <= max(s.through, first) || quiet > keptSamples || s.Store.Distrusted():
 		case s.Leading():
 			s.take(ctx, max(s.through, first), flushed)
 		case s.differs(ctx, flushed) && time.Since(s.audited) > maxRetrial: // each new audit would overtake the last

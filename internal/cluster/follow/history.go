@@ -5,13 +5,17 @@ package follow
 // has received, which can take seconds, so its history is that of its log and not of its file.
 
 import (
+	"context"
 	"errors"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/state"
 )
 
 var errForked = errors.New("the upstream has another history")
@@ -28,12 +32,37 @@ func (r *request) setHistory(own epoch.History) {
 	r.whole, r.History, r.Applied = own, own.Recent(), epoch.TermBoundary{Index: own.Last, Term: own.Newest().Term}
 }
 
-// forksFrom compares a downstream's history with this replica's. A leader also knows where its own epoch ends,
-// and only one that was reverted with its memory, and so goes on in that epoch, can meet a replica that has more of it.
+// compare comes before any other verdict on a request. It puts what it finds into the answer.
+func (s *Server) compare(from peer.Identity, req request, reply *answer) {
+	reply.Forked = s.forksFrom(req.history()) || s.lacksPart(req)
+	var other fork.Side
+	switch {
+	case s.Meet == nil || from.Cluster == 0:
+		return
+	case req.Standing != nil:
+		other = fork.Side{Standing: *req.Standing, History: req.history()}
+	case req.Newest < state.ChoicesSince:
+		other = fork.SideOfRelease5(from, []string{req.URL}, req.history())
+	default: // the history is an archive's
+		return
+	}
+	other.Conflict = reply.Forked
+	own := s.Meet(other)
+	if own.Conflict {
+		reply.Forked, reply.Side = true, &own
+	}
+	if len(own.Marks) > 0 { // release 5 would give its history up to a voter that is current
+		reply.Beat.Current, reply.Beat.Marks = false, own.Marks
+	}
+}
+
+// forksFrom compares a downstream's history with this replica's.
 func (s *Server) forksFrom(theirs epoch.History) bool {
-	way, _ := s.Routes.Get()
-	relation := epoch.Compare(s.Store.DigestedFor(s.Store.History(), theirs), theirs)
-	return relation == epoch.Forked || relation == epoch.Ahead && way.Leading && theirs.Newest().Term == way.Term
+	var leads uint64
+	if way, _ := s.Routes.Get(); way.Leading {
+		leads = way.Term
+	}
+	return epoch.Conflict(s.Store.DigestedFor(s.Store.History(), theirs), leads, theirs)
 }
 
 // expects reports whether a disk whose leader is in this term has the last entry of a
@@ -72,9 +101,38 @@ func (f *Follower) receivedOthers(entries []*raftpb.Entry) bool {
 	return epoch.Compare(own, theirs) == epoch.Forked
 }
 
-// forked is the doubt of a disk that the cluster has not gone on from.
-func (f *Follower) forked(reason string) error {
-	doubt := store.Forked(reason, epoch.History{})
-	doubt.Successor = f.blankOf(f.Store.Identity().Cluster)
-	return doubt
+func (f *Follower) newExaminer() *fork.Examiner {
+	upstream := func() []peer.Address {
+		if way, _ := f.Routes.Get(); way.Upstream.URL != "" {
+			return []peer.Address{way.Upstream}
+		}
+		return nil
+	}
+	return fork.NewExaminer(fork.Options{
+		Name: f.Name, URLs: []string{f.URL}, Store: f.Store, Network: f.Network, Peers: upstream, Logger: f.Logger,
+	})
+}
+
+// Forks returns what compares this replica's history with others.
+func (f *Follower) Forks() *fork.Examiner { return f.forks }
+
+// examine returns when ctx ends, or with a doubt of the disk once an operator has given its history up.
+func (f *Follower) examine(ctx context.Context) error {
+	err := f.forks.Run(ctx)
+	if doubt, ok := errors.AsType[*store.Doubt](err); ok {
+		doubt.Successor = f.blankOf(f.Store.Identity().Cluster)
+	}
+	return err
+}
+
+// hearAnswer takes what an answer to a request says of other histories.
+func (f *Follower) hearAnswer(a answer) {
+	switch {
+	case a.Side != nil:
+		f.forks.Meet(*a.Side)
+	case a.Forked:
+		f.forks.StopAlone()
+	default:
+		f.forks.HearMarks(a.Beat.Marks)
+	}
 }

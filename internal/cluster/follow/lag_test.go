@@ -89,7 +89,7 @@ func TestASlowReplicaSendsOthersAwayAndTakesOnlyTheDesperate(t *testing.T) {
 	s.lag = lagMeter{}
 	storetest.Must(t, s.hear(currentBeat))
 	for _, desperate := range []bool{false, true} {
-		_, reply := s.Below.consider(9, request{After: s.received.Load(), Desperate: desperate})
+		_, reply := s.Below.consider(peer.Identity{Member: 9}, request{After: s.received.Load(), Desperate: desperate})
 		storetest.Equal(t, "accepted once it has caught up", reply.Accepted, desperate)
 	}
 }

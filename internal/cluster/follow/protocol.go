@@ -22,11 +22,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -44,6 +46,8 @@ type request struct {
 	// History is that of the entries which it has received. The third release sends and reads only the last of them, Applied.
 	History epoch.History      `json:",omitzero"`
 	Applied epoch.TermBoundary `json:",omitzero"`
+	// Standing goes with the history, if that is the replica's own. Release 5 sends none.
+	Standing *fork.Standing `json:",omitempty"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
@@ -78,6 +82,8 @@ type answer struct {
 	Beat      beat
 	// Forked declines because the replica has applied entries that the answerer's history lacks.
 	Forked bool `json:",omitempty"`
+	// Side is then the answerer's, unless it has release 5.
+	Side *fork.Side `json:",omitempty"`
 	// TooOld declines because the log does not reach back far enough.
 	TooOld bool
 	// Busy adds that the answerer is sending its file to another, so sources are on their way.
@@ -114,6 +120,8 @@ type beat struct {
 	Run, VoterRun uint64 `json:",omitempty"`
 	// Dispute, unless it is zero, is the index from which the sender's state is in dispute.
 	Dispute uint64 `json:",omitempty"`
+	// Marks are the sender's open ones.
+	Marks []datadir.Mark `json:",omitempty"`
 
 	// heldUp is the receiver's note that the sender or its link has kept the beat back.
 	heldUp bool

@@ -36,6 +36,8 @@ type search struct {
 	blank bool
 	// lastResort are read replicas to ask if nobody at the top of the tree can be reached.
 	lastResort []string
+	// hear, if set, is given each answer from this replica's cluster.
+	hear func(answer)
 
 	asked []string
 	// levels holds what is known of the tree, from the top.
@@ -49,8 +51,6 @@ type search struct {
 	tooOld bool
 	// lacking counts those replicas, and the ones with another history.
 	lacking int
-	// forked is set if a current voter has another history.
-	forked bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
 	// standIn is a replica that declined, but is current and so can pass requests up.
@@ -175,7 +175,6 @@ func (s *search) settles(o outcome) bool {
 	}
 	_ = o.feed.conn.Close()
 	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
-	s.forked = s.forked || a.Forked && a.Beat.Current && len(a.Beside) > 0
 	if a.Beat.Current && !a.Forked && (s.standIn == nil || s.standIn.answer.Beat.Spared) {
 		s.standIn = o.feed
 	}
@@ -260,5 +259,8 @@ func (s *search) send(ctx context.Context, url string, req request) (*feed, erro
 	}
 	_ = conn.SetDeadline(time.Time{})
 	f.took = time.Since(began)
+	if s.hear != nil && !s.blank && conn.Remote.Cluster != 0 {
+		s.hear(f.answer)
+	}
 	return f, nil
 }

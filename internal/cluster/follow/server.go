@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
@@ -35,8 +36,8 @@ type ServerOptions struct {
 	Sifter *sift.Sifter
 	// Outdated is given a downstream's cards when it leaves, or sends others. Optional.
 	Outdated func([]census.Card)
-	// StopsOver is given a forked history while this replica is current, and reports whether it stops serving over that. Optional.
-	StopsOver func(url string, theirs epoch.History) bool
+	// Meet is [fork.Examiner.Meet]. Optional.
+	Meet func(fork.Side) fork.Side
 	// FanOut is the most downstreams to take. Zero goes by the cores.
 	FanOut  int
 	Metrics prometheus.Registerer
@@ -125,6 +126,7 @@ func (s *Server) beat() beat {
 	b := beat{Position: s.Position(), Leader: way.Leader, Term: way.Term, Applied: s.Store.Applier.Applied(), Sent: time.Since(s.started), Run: s.Run}
 	b.Voters = s.Health.Summary()
 	b.Distance = s.Routes.RoundTrip()
+	b.Marks = s.Store.Marks()
 	if b.Zone, b.Leaving = s.Health.Place.Zone, s.Health.Leaving(); b.Zone != "" && len(b.Path) == 1 {
 		b.Inlet = Inlet{1, b.Path[0]}
 	}
@@ -175,7 +177,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 		return
 	}
 	req.Unpacks = req.Unpacks && conn.MayCompress()
-	d, reply := s.consider(conn.Remote.Member, req)
+	d, reply := s.consider(conn.Remote, req)
 	if d != nil {
 		defer s.drop(d)
 	}
@@ -215,7 +217,8 @@ func turnAwayOutdated(conn *peer.Conn) {
 }
 
 // consider answers a request, and returns the new downstream if it is accepted.
-func (s *Server) consider(id uint64, req request) (*downstream, answer) {
+func (s *Server) consider(from peer.Identity, req request) (*downstream, answer) {
+	id := from.Member
 	reply := answer{Store: s.Store.StoreID(), Beat: s.beat(), Sifts: req.Part != nil && s.sifts()}
 	voter := !s.Store.Identity().ReadReplica
 	room := cmp.Or(s.FanOut, role{cores: cores.Most(), voter: voter, leads: reply.Beat.Spared, compresses: req.Unpacks}.fanOut())
@@ -227,12 +230,8 @@ func (s *Server) consider(id uint64, req request) (*downstream, answer) {
 	}
 	theirs := req.history()
 	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
-	forked := s.forksFrom(theirs)
-	if reply.Forked = forked || s.lacksPart(req); reply.Forked {
-		s.Store.ReportFork(req.URL)
-		if forked && reply.Beat.Current && s.StopsOver != nil && s.StopsOver(req.URL, theirs) {
-			reply.Beat.Current = false // so the replica keeps its history, which an operator may yet choose
-		}
+	s.compare(from, req, &reply)
+	if reply.Forked {
 		return nil, reply
 	}
 	reply.Beat.Current = reply.Beat.Current && expected // or it neither feeds the replica nor passes on its requests

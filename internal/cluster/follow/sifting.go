@@ -53,7 +53,14 @@ func (s *Server) lacksPart(req request) bool {
 	defer view.Release()
 	have, own := req.Part.Have, view.Mark()
 	lacks, _ := have.LackedBy(view) // the store is told of a failed read
-	return lacks || own.Index >= have.Index && (own.Revision < have.Revision || epoch.Compare(s.Store.History(), req.History) == epoch.Unknown)
+	if lacks || own.Index < have.Index {
+		return lacks
+	}
+	if epoch.Compare(s.Store.History(), req.History) == epoch.Unknown {
+		wentOn, err := state.WentOnFrom(view, req.History)
+		return !wentOn && err == nil
+	}
+	return own.Revision < have.Revision
 }
 
 // sendPart streams beats and deltas.

@@ -25,8 +25,6 @@ type Application struct {
 	PeerURLs []string
 	// Concedes is set if an operator has said that the last disk was on the wrong side of a dispute.
 	Concedes bool `json:",omitempty"`
-	// Victor is an entry that the leader must have, if the last disk gave way at a fork.
-	Victor epoch.History `json:",omitzero"`
 	// Newest is the highest cluster version that its build knows. Builds before the fifth do not say.
 	Newest compat.Version `json:",omitempty"`
 }
@@ -50,7 +48,7 @@ type Admission struct {
 
 // rejoin applies for a place in the cluster that was decided on.
 func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
-	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()), now.former)
+	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()))
 	switch {
 	case refusal != "":
 		return notYet{reason: refusal}
@@ -77,12 +75,8 @@ func (s *starter) addressesOf(ctx context.Context, cluster []answer, asked []str
 }
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
-// former is the identity of a disk that was set aside, if any.
-func (s surveyor) apply(ctx context.Context, cluster uint64, urls []string, former datadir.Identity) (consent Admission, refusal string) {
+func (s surveyor) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
 	application := Application{Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs, Concedes: s.store.Dir.Concedes(), Newest: compat.Newest}
-	if former.Cluster == cluster {
-		application.Victor = former.Victor
-	}
 	body, _ := json.Marshal(application) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte

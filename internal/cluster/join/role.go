@@ -38,7 +38,7 @@ func (o *Outpost) Enlist(ctx context.Context) (Admission, error) {
 	if err := vfs.RequireLastingIdentity(o.store.Dir.Path()); err != nil {
 		return Admission{}, err
 	}
-	consent, refusal := o.apply(ctx, o.store.Identity().Cluster, o.othersURLs(nil, known.Members), datadir.Identity{})
+	consent, refusal := o.apply(ctx, o.store.Identity().Cluster, o.othersURLs(nil, known.Members))
 	if consent.Cluster == 0 {
 		return consent, errors.New(cmp.Or(refusal, "the cluster has no leader"))
 	}

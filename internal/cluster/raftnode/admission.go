@@ -25,8 +25,6 @@ var (
 		"no member has this replica's peer URL: add it with `etcdctl member add`")
 	errPlaceTaken = status.Error(codes.FailedPrecondition,
 		"the member with this replica's peer URL is still running: if it runs at another address, move its disk back here or run `etcdctl member update`")
-	errOtherHistory = status.Error(codes.FailedPrecondition,
-		"this replica's last disk gave way to another history than this leader's: to join this one after all, move the data directory away")
 	errWouldChoose = status.Error(codes.FailedPrecondition,
 		"voters are in dispute, and replacing this replica's disk could leave the wrong side unopposed: "+
 			"to choose the other side, create a file named `"+datadir.ConcedeName+"` in this data directory")
@@ -67,9 +65,6 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	members, index, err := n.Store.Members()
 	if err != nil {
 		return nil, err
-	}
-	if index < applicant.Victor.Last || n.historian.forksFrom(applicant.Victor) {
-		return nil, errOtherHistory
 	}
 	place, err := a.placeOf(ctx, applicant, members)
 	if err != nil {

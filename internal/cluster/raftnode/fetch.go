@@ -74,8 +74,8 @@ func (f *fetcher) fetchFrom(ctx context.Context, donor peer.Address, needs uint6
 	ctx, stop := n.Health.WatchDonor(ctx, n.Store.Receiver.Progress, donor.Member)
 	defer stop()
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
-	if way, _ := n.Routes.Get(); errors.Is(err, epoch.ErrForked) && donor.Member == way.Leader { // a follower may be the one that has forked
-		n.stop(err)
+	if errors.Is(err, epoch.ErrForked) {
+		n.forks.Confront(ctx, donor)
 	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

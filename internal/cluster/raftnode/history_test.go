@@ -2,8 +2,8 @@ package raftnode
 
 import (
 	"context"
-	"errors"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,6 +14,22 @@ import (
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 )
+
+// expectConflict checks whether an event stops the node. The played members exchange no sides, so it stops alone.
+func (r *rig) expectConflict(want bool, event func()) {
+	r.t.Helper()
+	before := r.Store.LastIndex()
+	event()
+	r.tasks.Go(func() { r.stop(r.forks.Run(r.ctx)) })
+	if want {
+		r.await(func() bool { return len(r.Store.Identity().Marks) > 0 })
+		storetest.Equal(r.t, "last index", r.Store.LastIndex(), before)
+	} else {
+		time.Sleep(100 * time.Millisecond) // a mark would come within an exchange on loopback
+		storetest.Equal(r.t, "marked", r.Store.Forked(), false)
+	}
+	must(r.t, context.Cause(r.ctx)) // it keeps its disk
+}
 
 // The node has committed entries 2 to 5 in term 2, and member 3 leads in term 3.
 //
@@ -50,10 +66,7 @@ func TestALeaderThatLacksCommittedEntriesIsNotFollowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := startRigAt(t, compat.Third, true)
 			r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 4, 5))
-			c.leader(r)
-			doubt, doubted := errors.AsType[*store.Doubt](context.Cause(r.ctx))
-			storetest.Equal(t, "in doubt", doubted, c.differs)
-			storetest.Equal(t, "disk kept", doubted && doubt.Keep, c.differs)
+			r.expectConflict(c.differs, func() { c.leader(r) })
 		})
 	}
 }
@@ -97,8 +110,7 @@ func TestASecondLeaderInOneTermIsNotFollowed(t *testing.T) {
 	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
 	r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 5, 6))
 	must(t, context.Cause(r.ctx))
-	r.hear(raftpb.MsgApp, 3, 2, r.appendOf(99, 6, 7))
-	storetest.Equal(t, "forked", errors.Is(context.Cause(r.ctx), epoch.ErrForked), true)
+	r.expectConflict(true, func() { r.hear(raftpb.MsgApp, 3, 2, r.appendOf(99, 6, 7)) })
 	storetest.Equal(t, "last index", r.Store.LastIndex(), 6)
 }
 
@@ -136,8 +148,7 @@ func TestALeaderThatWasRevertedWithItsMemoryIsNotFollowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, 4, 2))
-			r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, c.count, c.from, c.changed))
-			storetest.Equal(t, "forked", errors.Is(context.Cause(r.ctx), epoch.ErrForked), c.forked)
+			r.expectConflict(c.forked, func() { r.hear(raftpb.MsgApp, 2, 2, r.appendOf(72, c.count, c.from, c.changed)) })
 		})
 	}
 }
@@ -188,6 +199,35 @@ func TestABlankMemberKeepsToTheHistoryThatAdmittedIt(t *testing.T) {
 	for id, want := range map[uint64]bool{72: false, 99: true} {
 		probe := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(9))}
 		nameHistory(probe, epoch.Entry(5, 2, id), nil)
-		storetest.Equal(t, "forked", errors.Is((&historian{&Node{Options: Options{Store: disk.Store}}}).checkLeader(probe), epoch.ErrForked), want)
+		h := &historian{node: &Node{Options: Options{Store: disk.Store}}}
+		storetest.Equal(t, "forked", h.conflictsWith(probe), want)
+	}
+}
+
+// The leader was reverted with its memory, and no append has crossed the link since.
+//
+// Promises: fork-3.
+func TestALeaderStopsOnceAFollowerReportsMoreOfItsTerm(t *testing.T) {
+	r := newRig(t)
+	r.lead()
+	own := r.Store.History()
+	longer := report{Term: 2, Last: own.Last + 1, LastTerm: own.Newest().Term}
+	r.expectConflict(true, func() { r.historian.hear(2, longer) })
+	r.drive(func() { storetest.Equal(t, "its read index", r.replyToPoll(question{}).Commit, 0) })
+}
+
+// The leader was reverted with its memory to when it had yet to commit an entry that it then acknowledged.
+//
+// Promises: fork-3.
+func TestALeaderReadsFromAHigherCommitIndexThatFits(t *testing.T) {
+	r := newRig(t)
+	r.lead()
+	r.drive(func() { must(t, r.raft.Propose(storetest.Put(3))) })
+	own := r.Store.History()
+	for _, id := range []uint64{99, own.Newest().ID} {
+		r.historian.hear(2, report{Term: 2, Last: own.Last, LastTerm: 2, Committed: position{own.Last, 2}, Epoch: id})
+		r.drive(func() {
+			storetest.Equal(t, "the read index covers the entry", r.replyToPoll(question{}).Commit == own.Last, id != 99)
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,8 +140,8 @@ func (ls *links) update(id uint64, change func(*link)) {
 		return
 	}
 	hints := slices.Concat(l.advertised, l.configured)
-	if !slices.ContainsFunc(n.PeerURLs, unencrypted) { // only the membership can take it off TLS
-		hints = slices.DeleteFunc(hints, unencrypted)
+	if !slices.ContainsFunc(n.PeerURLs, peer.Unencrypted) { // only the membership can take it off TLS
+		hints = slices.DeleteFunc(hints, peer.Unencrypted)
 	}
 	n.Network.Directory.Set(id, l.listed, hints)
 }
@@ -153,12 +152,7 @@ func (ls *links) listedURLs(l *link) []string {
 	return l.listed
 }
 
-// trusts reports whether a URL is as well protected as this member's own. Anybody could answer at another.
-func (n *Node) trusts(url string) bool {
-	return !unencrypted(url) || slices.ContainsFunc(n.PeerURLs, unencrypted)
-}
-
-func unencrypted(url string) bool { return !strings.HasPrefix(url, "https:") }
+func (n *Node) trusts(url string) bool { return peer.Trusts(n.PeerURLs, url) }
 
 func (ls *links) close() {
 	ls.mu.Lock()

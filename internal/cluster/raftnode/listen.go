@@ -169,6 +169,7 @@ func (n *Node) hearFrame(in *inlet, frame []byte) error {
 				n.drive(func() { n.tasks.Go(func() { n.runs.Tell(n.ctx, from, nil) }) })
 			}
 		}
+		n.historian.hear(from, r)
 		n.reporter.hear(from, r)
 		if n.greeter.listed(from, in.hello) != replyWelcome {
 			return errUnlisted

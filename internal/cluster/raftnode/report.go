@@ -150,7 +150,7 @@ func (rp *reporter) reviewHealth(status raft.BasicStatus) {
 		inTouch = hasMajority(n.voters, n.justHeard)
 	}
 	// A member in dispute serves no better than one that is cut off: nobody asks it for help, and under its lead no lease ages.
-	inTouch = inTouch && !n.Store.Disputed()
+	inTouch = inTouch && !n.Store.Distrusted()
 	inTouch = inTouch && !n.prover.untraced // or a rolling reboot could take away a peer that it has yet to tell
 	n.Health.Review(health.Situation{
 		InTouch: inTouch, Fetching: n.transfer.needsLogAfter() != 0, Self: n.id, Voters: n.voters,

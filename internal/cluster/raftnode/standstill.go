@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/proof"
@@ -41,18 +40,12 @@ func (w waiver) covers(lastTerm uint64) bool { return lastTerm < uint64(w) }
 
 // Standstill says why a majority that runs elects no leader, or returns nil.
 func (n *Node) Standstill() error {
-	if reason := n.forks.Standoff(); reason != nil {
-		return reason
-	}
 	way, _ := n.Routes.Get()
 	if reason := n.standstill.reason.Load(); reason != nil && way.Leader == raft.None {
 		return *reason
 	}
 	return nil
 }
-
-// Forks returns what judges other histories for this member.
-func (n *Node) Forks() *fork.Examiner { return n.forks }
 
 // Obstacle says what keeps this member out of a cluster, or returns nil.
 func (n *Node) Obstacle() error { return n.joiner.Obstacle() }

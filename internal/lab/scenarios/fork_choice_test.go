@@ -12,7 +12,7 @@ import (
 // The first voter gets its right volume back while only the members of the false history are in reach.
 //
 // Promises: fork-5.
-func TestUndoneRevertStopsOnlyTheFalseHistory(t *testing.T) {
+func TestUndoneRevertCostsOnlyTheFalseHistoryItsDisks(t *testing.T) {
 	s, first, early := grownStore(t)
 	sound, id := s.Others(first), s.whole(first)
 	first.Kill()
@@ -29,11 +29,9 @@ func TestUndoneRevertStopsOnlyTheFalseHistory(t *testing.T) {
 	shelve(".right", ".saved")
 	s.must(right.RollBack())
 	s.startWith(first, joinOnly, s.everyVoter())
-	for _, n := range added {
-		s.awaitLog(n, "committed writes that this cluster has lost")
-	}
-	s.serveNothing(added...)
+	s.allStop(append(added, first)...)
 	s.Heal()
+	s.acceptLoss(sound[0])
 	s.expect("later", "yes", append(sound, first)...)
 	for _, n := range added {
 		s.awaitLog(n, "setting it aside")
@@ -59,6 +57,8 @@ func TestRevertedVoterThatWasRemovedAndGivenMembersGivesWay(t *testing.T) {
 	stopping := append(added, first)
 	s.expect("saved", "alone", stopping...)
 	s.Heal()
+	s.allStop(s.Nodes()...)
+	s.resume(s.Node(1))
 	for _, n := range stopping {
 		s.awaitLog(n, "setting it aside")
 	}

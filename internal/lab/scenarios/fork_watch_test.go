@@ -85,7 +85,7 @@ func TestVotersThatAreAllRevertedWithTheirCountersLoseNoWrite(t *testing.T) {
 	r.overtake()
 	s.run(r.reader)
 	s.awaitMetric(r.voter, forkSeen, 1)
-	s.awaitLog(r.voter, "may lack acknowledged writes")
+	s.awaitLog(r.voter, "may have acknowledged writes that the other lacks")
 	s.acceptLoss(r.voter)
 	s.kept(r.reader, "*")
 

@@ -45,23 +45,22 @@ func outgrowPeers(t *testing.T, flags ...string) (*mixed, *node) {
 	return m, first
 }
 
-// Promises: fork-7.
+// Promises: fork-5.
 func TestFirstVoterThatOutgrewItsPeersOnAnEarlierReleaseGivesWay(t *testing.T) {
 	m, first := outgrowPeers(t)
 	m.Heal()
+	m.allStop(m.Nodes()...)
+	m.resume(m.Node(1))
 	m.awaitGivingWay(first)
 	m.whole(m.Nodes()...)
 	m.kept(first, "*/state/state-*.db")
 }
 
-// That release repeats the term, and the log that could show who was removed is gone. So neither side can be shown right.
-func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogStandsOff(t *testing.T) {
+// That release repeats the term, and the log that could show who was removed is gone.
+func TestFirstVoterThatOutgrewItsPeersAndTrimmedItsLogStopsTheStore(t *testing.T) {
 	m, first := outgrowPeers(t, "--snapshot-count=8", "--snapshot-catchup-entries=2")
 	m.fill(first, "later/", 50, 1) // a start forgets what was trimmed
 	m.awaitMetric(first, firstInLog, 100)
 	m.Heal()
-	m.awaitLog(first, standoff)
-	m.serveNothing(first)
+	m.allStop(m.Nodes()...)
 }
-
-const standoff = "nothing shows which is the original"

@@ -55,7 +55,8 @@ func TestVotersThatAreShownLostWritesRefuseClientsUntilOneIsResumed(t *testing.T
 	s.acceptLoss(voters[2])
 	s.expect("saved", "after the rollback", append(voters, reader)...)
 	s.kept(reader, "*")
-	s.run(late)
+	s.run(late) // its last commit is in an epoch that nobody has been shown
+	s.acceptLoss(voters[0])
 	s.expect("saved", "after the rollback", late)
 	s.allServe(voters...)
 }
@@ -73,7 +74,11 @@ func TestWatchOfALostHistoryEndsOnceTheLossIsAccepted(t *testing.T) {
 	early := resume()
 	r.run(r.reader)
 	r.acceptLoss(r.voter)
-	if response := <-early; !errors.Is(response.Err(), rpctypes.ErrCompacted) {
+	response := <-early
+	for response.IsProgressNotify() { // a replica that stops tells its watchers where to resume
+		response = <-early
+	}
+	if !errors.Is(response.Err(), rpctypes.ErrCompacted) {
 		t.Errorf("a watch that has skipped events got %+v, want to hear that it must read afresh", response)
 	}
 	if response := <-resume(); !errors.Is(response.Err(), rpctypes.ErrCompacted) {
@@ -156,19 +161,19 @@ func TestALoneMemberStopsVotersThatRevivedTheEndOfALog(t *testing.T) {
 	s.kept(lone, "*doubted")
 }
 
-// The voter that was resumed fails before there is a majority. The others hear of the choice from one that never stood off.
+// The only voter that is left of those which have met the reader tells one that was down, and then fails too.
 //
 // Promises: fork-9.
-func TestVotersThatHearOfAChoiceAtSecondHandSkipTheLostRevisions(t *testing.T) {
+func TestAVoterThatHearsOfAConflictAtSecondHandCanEndIt(t *testing.T) {
 	s := start(t, 5)
 	voters := slices.Clone(s.Nodes())
-	resumed, absent, heir := voters[0], voters[1:3], voters[3]
+	teller, absent, heir := voters[0], voters[1:3], voters[3]
 	reader := s.startReader()
 	disks := s.stopAndSave(voters...)
 	s.run(voters...)
 	var lost int64
 	for range lostWrites {
-		lost = s.put(resumed, "saved", "lost")
+		lost = s.put(teller, "saved", "lost")
 	}
 	s.awaitMetric(reader, currentRevision, float64(lost))
 	s.must(reader.Terminate(s.within(patience)))
@@ -177,12 +182,12 @@ func TestVotersThatHearOfAChoiceAtSecondHandSkipTheLostRevisions(t *testing.T) {
 		s.must(disk.RollBack())
 	}
 	s.run(voters...)
-	s.put(resumed, "saved", "after the rollback")
+	s.put(teller, "saved", "after the rollback")
 	s.converged(voters...)
 	for _, n := range voters[3:] {
 		n.Kill()
 	}
-	s.put(resumed, "saved", "with three voters")
+	s.put(teller, "saved", "with three voters")
 	s.run(reader)
 	for _, n := range voters[:3] {
 		s.awaitPage(n, "/readyz", lossShown)
@@ -192,17 +197,11 @@ func TestVotersThatHearOfAChoiceAtSecondHandSkipTheLostRevisions(t *testing.T) {
 		n.Kill()
 	}
 
-	s.acceptLoss(resumed)
 	s.run(heir)
-	s.eventually("the choice is passed on", func() error {
-		id, err := liveDisk(heir).Identity()
-		if err == nil && id.Loss.Accepted == 0 {
-			return errors.New("it is not in the identity")
-		}
-		return err
-	})
-	resumed.Kill()
+	s.awaitPage(heir, "/readyz", lossShown)
+	teller.Kill()
 	s.run(absent...)
+	s.resume(heir)
 	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{heir.ClientURL}})
 	s.eventually("the lost revisions are skipped", func() error {
 		if _, err := client.Get(s.within(patience), "saved", clientv3.WithRev(lost)); !errors.Is(err, rpctypes.ErrCompacted) {

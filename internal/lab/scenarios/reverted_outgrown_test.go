@@ -35,11 +35,7 @@ func outgrowAndGiveWay(t *testing.T, restarts int) {
 		s.expect("saved", "alone", first)
 	}
 	s.Heal()
-	s.must(cluster.Poll(s.within(patience), func() error {
-		got, err := s.tryGet(first, "saved", false)
-		if err == nil && got != "together" {
-			return fmt.Errorf("with its peers in reach, the reverted voter still answers %q", got)
-		}
-		return err
-	}))
+	s.allStop(s.Nodes()...)
+	s.resume(s.Node(1))
+	s.awaitGivingWay(first)
 }

@@ -49,11 +49,6 @@ func TestFirstVoterRevertedToBeforeItsUpgradeGivesWay(t *testing.T) {
 	m.runWith(joinOnly, first)
 	m.expect("saved", "alone", first)
 	m.Heal()
-	m.eventually("the reverted voter gives way", func() error {
-		got, err := m.tryGet(first, "saved", false)
-		if err == nil && got != "together" {
-			return fmt.Errorf("with its peers in reach, it still answers %q", got)
-		}
-		return err
-	})
+	m.acceptLoss(m.Node(1))
+	m.awaitGivingWay(first)
 }

@@ -19,7 +19,7 @@ func TestWitnessThatReturnsBehindTheTrimmedLogKeepsItsDisk(t *testing.T) {
 	s.acceptLoss(trio[1])
 	s.lead(trio[1])
 	s.whole(witness)
-	s.awaitLog(witness, "has lost acknowledged writes")
+	s.awaitLog(witness, givenUp)
 	s.kept(witness, "*doubted")
 }
 
@@ -39,7 +39,7 @@ func TestLeaderThatNeverHadTheTrimmedEntriesLetsAWitnessKeepItsDisk(t *testing.T
 	s.whole(fresh)
 	s.lead(fresh)
 	s.runApart(witness, trio[0])
-	s.awaitLog(witness, "has lost acknowledged writes")
+	s.awaitLog(witness, givenUp)
 }
 
 func TestReplicaThatLagsThroughChangesOfLeaderKeepsNothing(t *testing.T) {

@@ -59,6 +59,7 @@ func TestFirstVoterThatWasReplacedAndThenRevertedHeals(t *testing.T) {
 	s.runWith(joinOnly, first)
 	s.put(first, "unseen", "no peer is in reach")
 	s.Heal()
+	s.acceptLoss(s.Node(1))
 	s.awaitNewID(first, old)
 	s.expect("saved", "together", s.Nodes()...)
 	s.kept(first, "*doubted")
@@ -133,6 +134,6 @@ func TestWitnessOfALostWriteKeepsItsDiskAndJoinsTheOneHistory(t *testing.T) {
 	s.acceptLoss(trio[1])
 	s.lead(trio[1])
 	s.expect("saved", "in the other history", witness)
-	s.awaitLog(witness, "has lost acknowledged writes")
+	s.awaitLog(witness, givenUp)
 	s.kept(witness, "*doubted")
 }

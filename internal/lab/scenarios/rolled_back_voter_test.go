@@ -43,7 +43,7 @@ func (s *stage) rollBackUnder(reader *node, restartsBefore, restartsAfter int) r
 
 func (r rolledBackVoter) overtake() { r.fill(r.voter, "new/", 2*lostWrites, 1) }
 
-const lossShown = "committed writes that this cluster has lost"
+const lossShown = "replicas have different histories"
 
 // acceptLoss waits until a voter refuses clients over lost writes, and has its cluster go on without them.
 func (s *stage) acceptLoss(voter *node) {

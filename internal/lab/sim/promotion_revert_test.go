@@ -3,12 +3,14 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/region"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 // Promises: region-2.
@@ -129,6 +131,11 @@ func TestVotersThatAreAllRevertedToBeforeTheirStandbyGiveWayToIt(t *testing.T) {
 					r.write(east[0])
 					r.link(cluster.Link{Delay: betweenRegions})
 					time.Sleep(yieldTime)
+				}
+				if story.cutOff && !story.forced { // one cluster has two histories, each with a write of its own
+					r.await(west[0], "take a resume", func(ctx context.Context) error {
+						return datadir.Resume(ctx, west[0].DataDir())
+					})
 				}
 				r.read(saved, east...)
 				r.read(r.write(east[0]), west...)

@@ -302,7 +302,7 @@ func (o operator) revertAllVoters() {
 func (o operator) acceptLoss() {
 	for _, m := range o.voters() {
 		o.await(m, "refuse clients over lost writes", func(context.Context) error {
-			if r := m.process.Load().replica.Load(); r == nil || !errors.Is(r.Self().Standstill(), fork.ErrLostWrites) {
+			if r := m.process.Load().replica.Load(); r == nil || !errors.Is(r.Self().Standstill(), fork.ErrConflict) {
 				return errors.New("it does not")
 			}
 			return nil

@@ -59,13 +59,13 @@ type Identity struct {
 	Keep bool `json:",omitempty"`
 	// Admitted is what the leader that let this disk in had committed. It is kept until the disk has a file.
 	Admitted epoch.History `json:",omitzero"`
-	// Victor is an entry of the history that a kept disk gave way to. Its successor joins no other.
-	Victor epoch.History `json:",omitzero"`
-	// Rivals are the peer URLs of the other side of a fork. A live disk has them until an operator has chosen between the two.
+	// GivenUp is set on a kept disk whose history an operator has given up.
+	GivenUp bool `json:",omitempty"`
+	// Rivals are what release 5 kept in place of marks: the peer URLs of the other side.
 	Rivals []string `json:",omitempty"`
 	// Marks are the open ones: see package fork.
 	Marks []Mark `json:",omitempty"`
-	// Loss is what a member knows of writes that its cluster has lost.
+	// Loss is the last loss of writes that an operator has accepted on release 5.
 	Loss Loss `json:",omitzero"`
 	// Received is set from a swap until an audit has confirmed the file.
 	Received Received `json:",omitzero"`
@@ -112,15 +112,13 @@ type Meeting struct {
 	Token string `json:",omitempty"`
 }
 
-// Loss has the last loss that a replica has Shown, and the last that an operator has Accepted, as [epoch.LostIn] names them.
+// Loss is release 5's record of an operator's choice.
 type Loss struct {
-	Shown, Accepted uint64
-	// Past, unless it is zero, is a revision above all of the accepted loss.
+	// Accepted is where the last epoch began that the chosen history shares with the lost one.
+	Accepted uint64
+	// Past, unless it is zero, is a revision above all of the lost history, and the time of the choice in microseconds.
 	Past int64
 }
-
-// Open reports whether an operator has yet to choose.
-func (l Loss) Open() bool { return l.Shown > l.Accepted }
 
 // Received says that the file at Index was a copy of what the member Origin had applied.
 type Received struct{ Origin, Index uint64 }

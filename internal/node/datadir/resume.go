@@ -25,10 +25,29 @@ const (
 
 // Resume asks the replica that runs on a data directory to stop waiting for absent
 // voters. It returns once the replica has taken the request, which it withdraws if ctx ends first.
+// If the replica has open marks, it does what [Choose] does.
 func Resume(ctx context.Context, dir string) error {
-	if _, err := LiveIn(dir).Identity(); err != nil {
-		return fmt.Errorf("cannot read %s as a replica's data directory: %w", dir, err)
+	id, err := IdentityIn(dir)
+	if err != nil {
+		return err
 	}
+	if len(id.Marks) > 0 {
+		return Choose(ctx, dir, id.Marks)
+	}
+	return EndWait(ctx, dir)
+}
+
+// IdentityIn reads the identity of the replica whose data directory an operator has named.
+func IdentityIn(dir string) (Identity, error) {
+	id, err := LiveIn(dir).Identity()
+	if err != nil {
+		return id, fmt.Errorf("cannot read %s as a replica's data directory: %w", dir, err)
+	}
+	return id, nil
+}
+
+// EndWait is the part of Resume that chooses no history.
+func EndWait(ctx context.Context, dir string) error {
 	for ctx.Err() == nil {
 		path := filepath.Join(dir, fmt.Sprintf(resumeName, NewID()))
 		file, err := vfs.Create("rejoin.create", path)

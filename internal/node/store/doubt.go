@@ -16,18 +16,14 @@ type Doubt struct {
 	Keep bool
 	// Successor, if set, is the identity that the next disk starts with.
 	Successor *datadir.Identity
-	// Rivals are the peer URLs of the side of a fork that the disk gives way to.
-	Rivals []string
+	// Marks stay with a disk that an operator has given up.
+	Marks []datadir.Mark
 
 	forked bool
-	victor epoch.History
 }
 
-// Forked returns the doubt of a disk whose cluster goes on with another history, which the next disk then joins if it is given.
-func Forked(reason string, victor epoch.History) *Doubt {
-	last := victor.At(victor.Committed)
-	return &Doubt{Reason: reason, Keep: true, forked: true, victor: epoch.Entry(victor.Committed, last.Term, last.ID)}
-}
+// Forked returns the doubt of a disk whose cluster goes on with another history.
+func Forked(reason string) *Doubt { return &Doubt{Reason: reason, Keep: true, forked: true} }
 
 // Is matches [epoch.ErrForked] for a doubt that Forked has made.
 func (d *Doubt) Is(target error) bool { return d.forked && target == epoch.ErrForked }
@@ -59,6 +55,9 @@ func markKept(disk datadir.Disk, doubt *Doubt) error {
 	if err != nil {
 		return err
 	}
-	id.Keep, id.Victor, id.Rivals = true, doubt.victor, doubt.Rivals
+	id.Keep = true
+	if doubt.forked {
+		id.GivenUp, id.Marks = true, doubt.Marks
+	}
 	return disk.SaveIdentity(id)
 }

@@ -58,10 +58,7 @@ func (s *Store) ReviewMarks() error { return s.updateMarks(nil) }
 func (s *Store) updateMarks(added []datadir.Mark) error {
 	s.forks.mu.Lock()
 	defer s.forks.mu.Unlock()
-	view := s.Backend.Pin()
-	choice, _ := state.LastChoice(view) // the store is told of a failed read, and no mark is closed
-	view.Release()
-
+	choice := s.LastChoice()
 	before := s.Marks()
 	var open []datadir.Mark
 	for _, m := range slices.Concat(before, added) {
@@ -87,11 +84,40 @@ func hasMark(marks []datadir.Mark, wanted datadir.Mark) bool {
 	return slices.ContainsFunc(marks, func(m datadir.Mark) bool { return sameMark(m, wanted) })
 }
 
-// ReportFork says that this disk goes on although another replica has another history. The attributes are slog's.
-func (s *Store) ReportFork(other string, attributes ...any) {
+// LastChoice returns the file's record of choices.
+func (s *Store) LastChoice() state.Choice {
+	view := s.Backend.Pin()
+	defer view.Release()
+	choice, _ := state.LastChoice(view) // the store is told of a failed read, and no mark is closed
+	return choice
+}
+
+// LastCommittedChoice adds the choices in the log, up to an index that is committed. It reads all that is not yet
+// applied.
+func (s *Store) LastCommittedChoice(committed uint64) state.Choice {
+	const pieceBytes = 4 << 20
+	next := s.Applier.Applied() + 1
+	choice := s.LastChoice()
+	for next <= committed && !s.Partial() {
+		entries, err := s.Log.Entries(next, committed+1, pieceBytes)
+		if err != nil || len(entries) == 0 { // they have just been applied and trimmed
+			return s.LastChoice()
+		}
+		for _, e := range entries {
+			if logged, ok := state.Command(e.GetData()).Choice(e.GetIndex()); ok && logged.Index > choice.Index {
+				choice = choice.Then(logged)
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return choice
+}
+
+// ReportFork says that another replica still has a history which an operator has given up.
+func (s *Store) ReportFork(other string) {
 	s.forks.seen.Store(true)
 	s.forks.reminders.Do(func() {
-		s.logger.With("other", other).Error("another replica has another history, so a voter was rolled back: "+
-			"this replica keeps to its own, which may lack acknowledged writes that the other's disk holds", attributes...)
+		s.logger.Warn("another replica has a history that an operator has given up, so it is to set its disk aside",
+			"other", other)
 	})
 }

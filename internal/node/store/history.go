@@ -125,7 +125,7 @@ func (s *Store) loadHistory(logged []epoch.TermBoundary) error {
 			return err
 		}
 		if epoch.Compare(h, datadir.Extend(h, first)) == epoch.Forked {
-			return Forked("the log and the storage file are of different histories", epoch.History{})
+			return &Doubt{Reason: "the log and the storage file are of different histories", Keep: true}
 		}
 	}
 	for _, e := range s.loggedTerms().Since(h.Last).Epochs[1:] {

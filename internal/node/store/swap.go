@@ -57,12 +57,13 @@ func (s *Store) requireContinuation(file backend.Reader) error {
 	case err != nil:
 		return err
 	case lacks || relation == epoch.Forked || after.Index >= before.Index && after.Revision < before.Revision:
-		return Forked("this disk has writes that a newer file lacks, as after a rollback of the voters' disks", epoch.History{})
+		return fmt.Errorf("%w: this disk has writes that a newer file lacks", epoch.ErrForked)
 	case relation == epoch.Unknown && own.At(own.Committed).ID != 0:
 		if wentOn, err := state.WentOnFrom(file, own); wentOn || err != nil {
 			return err
 		}
-		return Forked(fmt.Sprintf("this disk has missed over %d elections, so nothing shows that the cluster has gone on from it", epoch.Kept), epoch.History{})
+		return fmt.Errorf("%w: nothing shows that it has gone on from this disk, which has missed over %d elections",
+			epoch.ErrForked, epoch.Kept)
 	}
 	return nil
 }

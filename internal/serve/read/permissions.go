@@ -38,7 +38,7 @@ func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
 // MayChangeMembers is MayAdminister for a call that the log will authorise again. A removal is a
 // way out of a dispute, in which there may be no sound file to ask, so this replica's own then decides.
 func (r *Reader) MayChangeMembers(ctx context.Context, c state.Credential) error {
-	if r.file.store.Disputed() {
+	if r.file.store.Distrusted() {
 		return r.MayAdministerHere(ctx, c)
 	}
 	return r.MayAdminister(ctx, c)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/follow"
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/leader"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -112,13 +113,21 @@ func (s *Source) ask(ctx context.Context, to peer.Address, run uint64, header []
 	}
 	// The third release names no history. As a relay it is believed only while the leader's appends vouch for this one.
 	theirs, err := epoch.Decode(reply[8:])
-	if err == nil && !epoch.Confirms(own, theirs, index) || err != nil && route.Relayed(ctx) && !s.Health.InTouch() {
+	if err != nil && route.Relayed(ctx) && !s.Health.InTouch() {
 		return 0, raftnode.ErrNotLeader
 	}
-	if err == nil && s.Follower != nil && !s.Follower.Promise(theirs) {
+	if err == nil && (!epoch.Confirms(own, theirs, index) || s.Follower != nil && !s.Follower.Promise(theirs)) {
+		s.forks().Suspect(to)
 		return 0, raftnode.ErrNotLeader
 	}
 	return index, nil
+}
+
+func (s *Source) forks() *fork.Examiner {
+	if s.Follower != nil {
+		return s.Follower.Forks()
+	}
+	return s.Node.Forks()
 }
 
 // Helper takes the helpers in turn, and the way to the leader as the last resort.
