@@ -33,8 +33,8 @@ type retirement struct {
 	oldSecret, nextUser []byte
 }
 
-// append adds nothing for an old secret, so that the settings stay as earlier releases store them.
-func (r retirement) append(b []byte) []byte {
+// appendRetirement adds nothing for an old secret, so that the settings stay as earlier releases store them.
+func (r retirement) appendRetirement(b []byte) []byte {
 	if !r.safeSecret {
 		return b
 	}

@@ -68,7 +68,7 @@ func Enabled(r backend.Reader) (bool, error) {
 func (a settings) store(b *backend.Batch) {
 	stored := append(schema.AppendInt(nil, int64(a.revision)), a.epoch[:]...)
 	stored = schema.AppendBytes(stored, a.secret)
-	b.Put(schema.MetaBucket, settingsKey, a.retirement.append(stored))
+	b.Put(schema.MetaBucket, settingsKey, a.appendRetirement(stored))
 }
 
 // An edit is one command of the Auth API.
