@@ -25,6 +25,7 @@ A login replaces an old token. Otherwise each replica stops extending it, at a m
 Changes of the settings' tree now go straight to their leaves.
 
 **Cost.** About 170 bytes for each user with a password, in clusters from before version 6. A client with an old token and no password must be given a new token.
+The settings' tree also lists the calls that wait for locks, so very many locks make a flush rewrite more leaves. That was not measured.
 
 **Tests.** `TestUpgradeDeletesTheKeyOfRelease4sTokensAndALoginReplacesThem` tries every 26 bytes of a backup as the key, and first shows that this works on release 5.
 Also `TestRetiringASecretDeletesItAndEndsNoToken`, `TestTokensEndAsBeforeAroundTheRetirementOfTheirSecret` and `TestTokensOfReleases3And4EndDespiteUseButNotAllAtOnce`.

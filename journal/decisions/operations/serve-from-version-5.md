@@ -40,6 +40,9 @@ The state machine asked for the cluster's version in two dozen places. `schema.R
 The unit fixtures had started at version 1, so most tests ran rules that no cluster used. At the newest version, 15 tests in `state` failed.
 All were about an old rule, or relied on one unawares: one expected that a refused change of members leaves the hash alone, which has been false since version 3.
 
+`BenchmarkApply` ran before and after this change, together with [the settings' unbuffered tree](../../bugs/credentials/old-tokens-outlive-the-fix.md), alternately and five times each, on a busy host.
+A put took 2,960 to 3,450 ns before and 2,830 to 3,630 after. A compare-and-swap alone in its batch took 9,990 to 13,410 ns before and 11,060 to 13,170 after. So no cost showed, though one under a tenth would not.
+
 ## Wrong guesses
 
 - **That `HearVersion` could go.** A replica that is fetching its first file knows no version, and would refuse the commands of version 6. The trial had also stopped using it in the check of commands, which went back.
