@@ -56,6 +56,7 @@ func (c resumeCommand) choose(ctx context.Context, id datadir.Identity) error {
 	fmt.Println("Acknowledged writes that only the other history has are lost to the store. " +
 		"Its replicas keep their disks in kept/, and rejoin.")
 	fmt.Println("The revision jumps ahead, all earlier revisions are compacted, and every watcher must read afresh.")
+	fmt.Println("If this history's voters wait for absent ones, they go on without whatever only those have.")
 	if id.Version < state.ChoicesSince {
 		fmt.Println("The cluster's version rises to 6, so it cannot go back to release 5. " +
 			"First upgrade or stop every member that runs that.")

@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -73,13 +74,11 @@ func TestChoicesOnBothSidesGiveUpNeither(t *testing.T) {
 	s.awaitGivingWay(first)
 }
 
-// The only disk with the lost write is set aside before it has met anybody, since it is a copy.
-//
-// Promises: fork-8.
-func TestADiskThatWasSetAsideShowsAConflict(t *testing.T) {
-	s := start(t, 3)
+// revertTwoOfThree returns two reverted voters with a write of their own. The third has a lost one, and is stopped.
+func revertTwoOfThree(t *testing.T) (s *stage, reverted []*node, witness *node) {
+	s = start(t, 3)
 	voters := slices.Clone(s.Nodes())
-	reverted, witness := voters[:2], voters[2]
+	reverted, witness = voters[:2], voters[2]
 	disks := s.stopAndSave(voters...)[:2]
 	s.run(voters...)
 	s.put(witness, "saved", "lost")
@@ -93,13 +92,20 @@ func TestADiskThatWasSetAsideShowsAConflict(t *testing.T) {
 	s.run(reverted...)
 	s.resume(reverted[0])
 	s.put(reverted[0], "saved", "after the rollback")
+	return s, reverted, witness
+}
 
+// The only disk with the lost write is set aside before it has met anybody, since it is a copy.
+//
+// Promises: fork-8.
+func TestADiskThatWasSetAsideShowsAConflict(t *testing.T) {
+	s, reverted, witness := revertTwoOfThree(t)
 	s.must(os.Rename(witness.DataDir, witness.DataDir+".original"))
 	s.must(os.CopyFS(witness.DataDir, os.DirFS(witness.DataDir+".original")))
 	s.run(witness)
 	s.allStop(reverted...)
 	s.resume(reverted[1])
-	s.expect("saved", "after the rollback", voters...)
+	s.expect("saved", "after the rollback", s.Nodes()...)
 	s.kept(witness, "*doubted")
 }
 
@@ -130,4 +136,68 @@ func TestAVoterCatchesUpByAFileWhileTheStoreIsStopped(t *testing.T) {
 	s.Heal()
 	s.resume(voters[0])
 	s.expect("saved", "after the rollback", voters[0], voters[2], reader)
+}
+
+// stoppedByALoneMember returns two reverted voters with a write of their own, and the third, which has a lost one.
+func stoppedByALoneMember(t *testing.T) (s *stage, reverted []*node, lone *node) {
+	s, reverted, lone = revertTwoOfThree(t)
+	s.run(lone)
+	for _, n := range s.Nodes() {
+		s.awaitPage(n, "/readyz", lossShown)
+	}
+	return s, reverted, lone
+}
+
+// The other history's voter counts as absent, so the chosen side must also go on without proof.
+//
+// Promises: fork-5, fork-6.
+func TestOneCommandEndsAStopThatHasOutlastedAReboot(t *testing.T) {
+	s, reverted, lone := stoppedByALoneMember(t)
+	s.reboot()
+	s.run(reverted...)
+	s.allStop(reverted...)
+	s.run(lone)
+	s.resume(reverted[0])
+	s.expect("saved", "after the rollback", s.Nodes()...)
+	s.kept(lone, "*doubted")
+}
+
+// Promises: fork-6.
+func TestALoneMembersHistoryIsKeptByAcceptingItsDisk(t *testing.T) {
+	s, reverted, _ := stoppedByALoneMember(t)
+	s.KillAll()
+	s.wipe(reverted...)
+	s.acceptEach(s.Nodes())
+	s.run(s.Nodes()...)
+	s.expect("saved", "lost", s.Nodes()...)
+}
+
+// Promises: fork-6.
+func TestAReadReplicasHistoryIsKeptByRestoringItsFile(t *testing.T) {
+	s := start(t, 1)
+	r := s.rollBackUnder(s.startReader(), 0, 0)
+	s.run(r.reader)
+	s.awaitPage(r.reader, "/readyz", lossShown)
+	s.wipe(r.voter)
+	s.acceptEach([]*node{r.reader})
+	files, err := filepath.Glob(filepath.Join(r.reader.DataDir, "replica", "state", "state-*.db"))
+	s.must(err)
+	s.restore(r.voter, files[0], "--skip-hash-check")
+	s.run(s.Nodes()...)
+	s.expect("saved", "before the rollback", s.Nodes()...)
+}
+
+// Promises: fork-8.
+func TestAPartialReplicaShowsAConflictAndAnotherHearsOfIt(t *testing.T) {
+	s := start(t, 1)
+	r := s.rollBackUnder(s.startPartial("saved"), 0, 0)
+	bystander := s.startPartial("saved")
+	s.run(r.reader)
+	s.allStop(s.Nodes()...)
+	s.resume(r.voter)
+	s.expect("saved", "after the rollback", bystander, r.reader)
+	s.kept(r.reader, "*")
+	if logged(bystander, givenUp) == nil {
+		t.Error("a replica of the chosen history set its disk aside")
+	}
 }
