@@ -4,6 +4,7 @@ package clienttest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -50,7 +51,7 @@ func (r rollout) await(want string, command func() *exec.Cmd) {
 	r.check(cluster.Poll(r.ctx, func() error {
 		output, err := command().CombinedOutput()
 		if err != nil || !strings.Contains(string(output), want) {
-			return fmt.Errorf("%v; want %q in: %s", err, want, output)
+			return errors.Join(err, fmt.Errorf("want %q in: %s", want, output))
 		}
 		return nil
 	}))
