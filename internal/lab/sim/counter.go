@@ -65,6 +65,19 @@ func (c *counters) picture() (restore func()) {
 	return func() { c.restore(lasting) }
 }
 
+// pictureWithMemory is picture for a snapshot of the whole machine, which needs no reboot.
+func (c *counters) pictureWithMemory() (restore func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	readings, note := maps.Clone(c.latest), c.note
+	return func() {
+		c.restore(readings)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.note = note
+	}
+}
+
 func (c *counters) restore(readings map[proof.Key]proof.Reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

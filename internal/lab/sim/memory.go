@@ -1,0 +1,90 @@
+package sim
+
+// Voters that are reverted with their memory look as if they had been paused, so no rule can keep them from
+// losing a write. This disaster checks what is promised beyond that: the store stops as soon as the loss shows.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/swapline/swapline/internal/cluster/fork"
+	"github.com/swapline/swapline/internal/node/datadir"
+)
+
+// revertWithMemory has a bare majority save a write. All but one of those go back with their counters, and go on
+// with the voters that were behind. When that one returns, nobody may answer until an operator has chosen.
+func (o operator) revertWithMemory() {
+	if o.Counters == Nowhere {
+		return
+	}
+	voters := o.shuffled(o.voters())
+	o.awaitProven(voters...)
+	behind, keeper, reverted := voters[:o.Voters/2], voters[o.Voters/2], voters[o.Voters/2+1:]
+	rest := except(voters, keeper)
+	readers := o.machines[o.Voters:]
+	o.crash(readers...) // or they would show the loss first
+	o.crash(rest...)
+	var reverts []func()
+	for _, m := range reverted {
+		reverts = append(reverts, o.planRevertWithMemory(m))
+	}
+	o.start(reverted...)
+	lost := o.writeSome(keeper)
+	o.read(lost, keeper)
+	time.Sleep(5 * time.Second) // for its disk to know of the commit
+	o.crash(keeper)
+	o.crash(reverted...)
+	for _, revert := range reverts {
+		revert()
+	}
+	o.start(slices.Concat(behind, reverted, readers)...)
+	saved := o.writeSome(behind[0])
+
+	o.start(keeper)
+	o.awaitConflict(o.machines...)
+	if o.watchFor(time.Second, saved, o.machines...) {
+		o.must(errors.New("a replica answers, though no operator has chosen a history"))
+	}
+	o.choose(pick(o.random, rest), saved)
+	o.read(saved, o.machines...)
+	o.requireAbsent(lost, keeper)
+	if !keeper.disk.holds(lost.value()) {
+		o.must(fmt.Errorf("%s has deleted writes that the other voters lost", keeper.name))
+	}
+}
+
+// planRevertWithMemory is planRevert for a stopped machine whose counters go back just as they are.
+func (o operator) planRevertWithMemory(m *machine) (revert func()) {
+	volume, restoreCounters := m.picture(), m.counters.pictureWithMemory()
+	return func() {
+		o.must(volume.RollBackVolume())
+		restoreCounters()
+	}
+}
+
+// awaitConflict waits until each machine refuses clients over two histories.
+func (o operator) awaitConflict(machines ...*machine) {
+	for _, m := range machines {
+		o.await(m, "refuse clients over lost writes", func(context.Context) error {
+			r := m.process.Load().replica.Load()
+			if r == nil || !errors.Is(r.Self().Standstill(), fork.ErrConflict) {
+				return errors.New("it does not")
+			}
+			return nil
+		})
+	}
+}
+
+// choose runs `swapline resume` at a voter until that answers, with a write of its own history.
+func (o operator) choose(m *machine, saved marker) {
+	o.await(m, "go on after a resume", func(ctx context.Context) error {
+		if m.asksForResume() {
+			m.note("runs resume")
+			_ = datadir.Resume(ctx, m.DataDir()) // the read shows whether it has worked
+		}
+		return o.tryRead(ctx, m, saved)
+	})
+}
