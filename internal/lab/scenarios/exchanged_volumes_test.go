@@ -84,6 +84,7 @@ func TestMachineHealsAfterItHasExchangedVolumesWithAnother(t *testing.T) {
 	knownbug.Fails(t, fault)
 
 	s.rotateVolumes(emptied, other)
+	s.resumeIfAsked(s.Node(2)) // one volume is empty, and the other has left its counter behind
 	s.whole(s.Nodes()...)
 	s.expect("saved", "yes", s.Nodes()...)
 }

@@ -16,6 +16,7 @@ func TestStoriesThatFoundBugs(t *testing.T) {
 		"a reverted voter at a full restart":    {1, "revert-at-restart"},
 		"a reverted voter and a deposed leader": {2, "revert-beside-deposed"},
 		"several reverted voters":               {1, "revert-several"},
+		"voters reverted with their memory":     {1, "revert-with-memory"},
 		"a read replica across a rollback":      {6, "revert-all-voters"},
 		"a read of a client that was sent away": {2, "partition"},
 	} {

@@ -11,7 +11,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/node/datadir"
 )
@@ -300,14 +299,7 @@ func (o operator) revertAllVoters() {
 
 // acceptLoss waits until every voter refuses clients over lost writes, and runs `swapline resume` at one.
 func (o operator) acceptLoss() {
-	for _, m := range o.voters() {
-		o.await(m, "refuse clients over lost writes", func(context.Context) error {
-			if r := m.process.Load().replica.Load(); r == nil || !errors.Is(r.Self().Standstill(), fork.ErrConflict) {
-				return errors.New("it does not")
-			}
-			return nil
-		})
-	}
+	o.awaitConflict(o.voters()...)
 	m := pick(o.random, o.voters())
 	o.await(m, "take a resume", func(ctx context.Context) error { return datadir.Resume(ctx, m.DataDir()) })
 }

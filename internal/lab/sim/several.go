@@ -5,7 +5,15 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/swapline/swapline/internal/lab/torture"
 )
+
+// severalReverts gets a round in one seed of four. It is not drawn with the other faults, since
+// that would change the schedules of the seeds that have found bugs.
+var severalReverts = torture.Fault{
+	Name: "revert-several", Weight: 1, Run: story(scene.revertSeveral), VotersOnly: true, BadDisk: true, Alone: true,
+}
 
 // revertSeveral has a bare majority save a write. All voters then stop, and some of that majority are reverted.
 // The rest of it stays down, or starts before its volumes are mounted. Nobody may answer without the write.
