@@ -34,7 +34,7 @@ func (f *Follower) StateHashes(own raftnode.StateHash) (hashes map[uint64]raftno
 // learnDisputes keeps a file from being served after a start, if it has missed the audit of a dispute that is still open.
 // It takes a search that has found a route, before that is used. Only the first counts: from then on, the replica takes part in the audits.
 //
-// The tree's news alone would not do: it takes a moment, and the third release passes none on.
+// The tree's news alone would not do: it takes a moment.
 func (f *Follower) learnDisputes(ctx context.Context, s *search) {
 	if f.learnedDisputes {
 		return

@@ -37,7 +37,7 @@ const (
 	kindCancel  kind = 3
 	kindReply   kind = 4 // number is a gRPC code; unless it is OK, the body is its message
 	kindRefusal kind = 5 // no handler ran; the body says why
-	kindPing    kind = 6 // number comes back in the pong, and so does the body, but from f7ed10af and earlier
+	kindPing    kind = 6 // number comes back in the pong, and so does the body
 	kindPong    kind = 7
 	kindGoodbye kind = 8 // every call that reached a handler has been answered, and no more will
 )

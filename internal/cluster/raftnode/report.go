@@ -40,7 +40,7 @@ type report struct {
 	Epoch uint64
 	// CanElect is set while it hears a majority of the voters.
 	CanElect bool
-	// TimedWait is set if it would give a waiver by itself, after UnprovenWait. Voters of f7ed10af sync each batch twice only then.
+	// TimedWait is set if it would give a waiver by itself, after UnprovenWait.
 	TimedWait bool
 	// Cold is set while its file is not in memory.
 	Cold bool

@@ -176,7 +176,7 @@ func (t *transfer) showFile(status raft.BasicStatus) {
 	if status.Lead == raft.None || status.GetTerm() < file.DonorTerm {
 		return
 	}
-	leader, _ := epoch.Decode(t.offer.GetContext()) // the third release names none
+	leader, _ := epoch.Decode(t.offer.GetContext()) // a malformed one names no history
 	if forked := t.offer.GetTerm() == status.GetTerm() && epoch.Compare(leader.Leading(), file.history) == epoch.Forked; status.Lead != n.id && !forked {
 		n.step(&raftpb.Message{
 			Type: raftpb.MsgSnap.Enum(), From: &status.Lead, To: &n.id, Term: new(status.GetTerm()),

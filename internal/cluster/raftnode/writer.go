@@ -76,7 +76,8 @@ func (w *writer) busy() bool { return w.closed() || w.marker.closed() }
 
 // mayMarkLater reports whether the next batch may be acknowledged before it is marked, which spares leases a sync.
 // It must hold no write. A disk that then loses it in a power cut has gone back in time, so package proof must be sure to cover that.
-// It does not cover a sole voter or one that may be about to be, a wait that any voter times, or a cluster with the third release.
+// It does not cover a sole voter or one that may be about to be, a wait that any voter times,
+// or a cluster below version 4.
 func (w *writer) mayMarkLater() bool {
 	n := w.node
 	settled := !w.voted && w.unsavedChange.Load() == 0 && n.raft.BasicStatus().Applied >= w.lastChange

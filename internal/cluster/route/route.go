@@ -23,7 +23,7 @@ type Route struct {
 	// Voter is the hop after that, for a read replica two hops from a voter.
 	Voter peer.Address
 	// UpstreamRun and VoterRun are the runs of those two whose history was compared with a read replica's.
-	// Zero, as for a member or an earlier release, stands for any run.
+	// Zero, as for a member, stands for any run.
 	UpstreamRun, VoterRun uint64
 }
 

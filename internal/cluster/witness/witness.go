@@ -37,7 +37,7 @@ type heard struct{ Boot, Counter uint64 }
 // exposes reports whether a run began with less than another had synced.
 func (h heard) exposes(boot, counter uint64) bool { return h.Boot != boot && h.Counter > counter }
 
-// CounterReport opens a link. The first release sends only Boot and Counter.
+// CounterReport opens a link.
 type CounterReport struct {
 	// Boot is drawn at each start, and Counter is what the log's counter was then.
 	Boot, Counter uint64
@@ -45,7 +45,7 @@ type CounterReport struct {
 	Latest uint64 `json:",omitempty"`
 	// Heard is the highest counter that the sender has heard from the receiver.
 	Heard uint64 `json:",omitempty"`
-	// HeardBoot is the run that told it. The second release leaves it out.
+	// HeardBoot is the run that told it.
 	HeardBoot uint64 `json:",omitempty"`
 }
 

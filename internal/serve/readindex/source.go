@@ -111,12 +111,11 @@ func (s *Source) ask(ctx context.Context, to peer.Address, run uint64, header []
 	if err != nil {
 		return 0, err
 	}
-	// The third release names no history. As a relay it is believed only while the leader's appends vouch for this one.
 	theirs, err := epoch.Decode(reply[8:])
-	if err != nil && route.Relayed(ctx) && !s.Health.InTouch() {
+	if err != nil {
 		return 0, raftnode.ErrNotLeader
 	}
-	if err == nil && (!epoch.Confirms(own, theirs, index) || s.Follower != nil && !s.Follower.Promise(theirs)) {
+	if !epoch.Confirms(own, theirs, index) || s.Follower != nil && !s.Follower.Promise(theirs) {
 		s.forks().Suspect(to)
 		return 0, raftnode.ErrNotLeader
 	}
