@@ -1,6 +1,6 @@
 # An accepted loss stopped later voters again
 
-**Status:** fixed. No release had it.
+**Status:** replaced by [waiting for an operator](../../decisions/membership/forks-wait-for-an-operator.md), which ranks no histories.
 
 **Found by** a model-run test of [an earlier fix](voters-serve-on-after-proof-of-a-loss.md), which had caused it.
 

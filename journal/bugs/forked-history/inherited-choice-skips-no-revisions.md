@@ -1,6 +1,6 @@
 # Voters that heard of a choice at second hand used the lost revisions again
 
-**Status:** fixed. No release had it.
+**Status:** replaced by [waiting for an operator](../../decisions/membership/forks-wait-for-an-operator.md), which ranks no histories.
 
 **Found by** a model-run test of [an earlier fix](accepted-loss-stops-later-voters.md), which had caused it.
 

@@ -1,6 +1,6 @@
 # A lone member did not stop voters that had revived the end of a log
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#a-lone-member-cannot-always-stop-reverted-voters).
+**Status:** replaced by [waiting for an operator](../../decisions/membership/forks-wait-for-an-operator.md), which ranks no histories.
 
 **Found by** a model-run test of [an earlier fix](voters-serve-on-after-proof-of-a-loss.md).
 

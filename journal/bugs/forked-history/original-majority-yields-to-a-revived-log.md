@@ -1,6 +1,6 @@
 # The original majority gave way to one that had revived the end of a log
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#the-original-majority-can-give-way-to-reverted-voters).
+**Status:** replaced by [waiting for an operator](../../decisions/membership/forks-wait-for-an-operator.md), which ranks no histories.
 
 **Found by** a model-run test of [an earlier fix](lone-member-behind-a-revived-log.md).
 

@@ -1,6 +1,6 @@
 # A reverted first voter's learner stopped a sound majority
 
-**Status:** fixed. No release had it.
+**Status:** replaced by [waiting for an operator](../../decisions/membership/forks-wait-for-an-operator.md), which ranks no histories.
 
 **Found by** a model-run test of [an earlier fix](lone-member-behind-a-revived-log.md), which had caused it.
 

@@ -1,6 +1,6 @@
 # Epochs, and what happens at a fork
 
-**Status:** current.
+**Status:** current, but for the choice of a side: [a fork now waits for an operator](forks-wait-for-an-operator.md).
 
 **Problem.** Raft names an entry by its index and term. A voter whose disk was rolled back can commit other entries under the same names. Each bug of that kind had got a guard of its own: random terms,
 landmarks, eras of boots, a linearizable read as proof of membership, and a note of stray members. Each compared terms in its own way. Two more showed on real processes in 4 of 4 runs, and in the simulator.
