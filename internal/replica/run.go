@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/node/datadir"
@@ -145,7 +144,7 @@ func (r *Replica) close(cause error) error {
 // release unlocks the data directory, after setting the disk aside if cause casts doubt on it.
 func (r *Replica) release(dir *datadir.Dir, cause error) error {
 	defer dir.Close()
-	if errors.Is(cause, join.ErrContested) || errors.Is(cause, fork.ErrStandoff) || errors.Is(cause, fork.ErrLostWrites) || errors.Is(cause, join.ErrNewRole) {
+	if errors.Is(cause, join.ErrContested) || errors.Is(cause, join.ErrNewRole) {
 		return fmt.Errorf("%w: %w", ErrRejoin, cause)
 	}
 	if !store.Doubted(cause) {

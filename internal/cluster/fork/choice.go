@@ -74,13 +74,7 @@ func (e *Examiner) choose(ctx context.Context, o order) error {
 		return err
 	}
 	own := e.Side()
-	// This history's own names give nothing up. Its present one is marked as soon as it meets the other again.
-	givenUp := append(slices.Clone(o.GivenUp), own.name())
-	for _, m := range own.Marks {
-		if !m.Foreign {
-			givenUp = append(givenUp, m.Name)
-		}
-	}
+	givenUp := append(slices.Clone(o.GivenUp), own.ownNames()...)
 	if !slices.ContainsFunc(own.Marks, func(m datadir.Mark) bool { return slices.Contains(givenUp, m.Name) }) {
 		return nil
 	}
@@ -88,6 +82,23 @@ func (e *Examiner) choose(ctx context.Context, o order) error {
 		return err
 	}
 	return e.Raft.Commit(ctx, state.Choose(datadir.NewID(), givenUp, revisionPast(own)))
+}
+
+// ownNames returns those of this history that are marked, or may be before a choice after its last entry is committed.
+// A new leader's epoch is among them, though its first entry is not committed yet.
+func (s Side) ownNames() []epoch.Name {
+	names := []epoch.Name{s.name()}
+	for _, e := range s.History.Epochs {
+		if e.First > s.History.Committed {
+			names = append(names, s.nameAt(e.First))
+		}
+	}
+	for _, m := range s.Marks {
+		if !m.Foreign {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // raiseVersion ends an upgrade from release 5, which cannot apply a choice. A member that is down does not hold

@@ -41,9 +41,11 @@ func (r *replica) log(command state.Command) *raftpb.Entry {
 	return entry
 }
 
-func (r *replica) commit(command state.Command) *replica {
+func (r *replica) commit(command state.Command) *replica { return r.apply(r.log(command)) }
+
+func (r *replica) apply(entry *raftpb.Entry) *replica {
 	applied := make(chan struct{})
-	r.Store.Applier.Enqueue([]apply.Entry{apply.FromLog(r.log(command))}, func([]state.Member) { close(applied) })
+	r.Store.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
 	<-applied
 	return r
 }
@@ -217,4 +219,22 @@ func TestALossOfRelease5CoversNoHistoryFromAfterIt(t *testing.T) {
 		meet(a, b)
 		b.expect(want)
 	}
+}
+
+// The leader takes the request just after its election. Its first entry is committed, and marked, before the choice is.
+//
+// Promises: fork-6.
+func TestAChoiceClosesTheMarkOfAnEpochThatWasNotCommittedYet(t *testing.T) {
+	a, b := forked(t)
+	index, term := a.Store.LastIndex()+1, uint64(5)
+	opening := &raftpb.Entry{Index: &index, Term: &term, Data: state.OpenEpoch(75, 75)}
+	a.Store.Append([]*raftpb.Entry{opening}, nil)
+	choice := state.Choose(99, append(a.Side().ownNames(), b.Side().name()), 0)
+	a.Store.Append(nil, &raftpb.HardState{Term: &term, Commit: &index})
+	a.apply(opening)
+	a.term = term
+	meet(a, b)
+	a.commit(choice)
+	storetest.Must(t, a.Store.ReviewMarks())
+	a.expect(serves)
 }

@@ -24,7 +24,7 @@ On real processes of release 5, two majorities with a write each met, and one ga
 - **A choice opens no real epoch.** Epochs begin with terms in the log, the file, a poll's answer and the fate of a write, and an epoch in the middle of a term would have touched all four.
   The choice has a random ID instead, which names the history until the epoch ends. Before a replica gives way it reads its unapplied log for a choice, since its file can be seconds behind.
 - **An epoch with only its first entry also goes by the name before it.** Replicas give way one by one, so those that are left elect a leader in between. By the bare rule, that new epoch would stop the chosen side again. The entry holds nothing.
-- **A choice also names the leader's own present epoch.** An election just before it would otherwise leave a mark that it does not close.
+- **A choice also names the leader's own present epoch.** An election just before it would otherwise leave a mark that it does not close. The first version named only the epoch of the leader's last commit, and one run in six of a reboot's test stayed stopped: the leader had taken the request before its first entry was committed.
 - **A leader does not move its commit index** to a follower's higher one, as raft has no call for that. It raises its read index, and reads wait until it has committed that far again.
 - **A disk that was set aside is tested too.** Its successor shows it to the members, and then tests it against its own first file.
 - **A disk with no entries stops nobody.** Its history is only that of the leader which admitted it.

@@ -1,6 +1,0 @@
-package fork
-
-import "errors"
-
-// Nothing returns these any more.
-var ErrStandoff, ErrLostWrites = errors.New("stand-off"), errors.New("lost writes")
