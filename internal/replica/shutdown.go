@@ -69,7 +69,8 @@ func (s *Shutdown) HandOver() {
 	if s.node == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.life, handOverTimeout+handOverTrips*s.routes.RoundTrip())
+	disks := min(s.node.Succession.SyncTime(), longestHandOverSyncs)
+	ctx, cancel := context.WithTimeout(s.life, handOverTimeout+handOverTrips*s.routes.RoundTrip()+disks)
 	defer cancel()
 	if err := s.node.Succession.HandOver(ctx); err != nil {
 		s.logger.Warn("could not hand over the lead", "error", err)

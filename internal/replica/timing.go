@@ -8,6 +8,8 @@ const (
 	settleTimeout   = 2 * time.Second
 	// handOverTrips round trips are added to each: the successor catches up, is elected and commits.
 	handOverTrips = 3
+	// longestHandOverSyncs is the most that slow disks add to the first. It counts towards jobTimeout.
+	longestHandOverSyncs = 8 * time.Second
 	// jobTimeout is how long a job can put off a shutdown. With the other limits, round trips of 600 ms
 	// and a last flush, all of it then fits in the 30 s that Kubernetes allows.
 	jobTimeout = 15 * time.Second

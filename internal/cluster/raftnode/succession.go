@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/raft/v3"
@@ -18,6 +19,8 @@ type Succession struct {
 	node              *Node
 	prioritiesIgnored atomic.Bool
 	priorityWaived    atomic.Bool
+	// began is when the hand-over under way was first seen, or zero. It is used inside drive.
+	began time.Time
 }
 
 // WaivePriority says whether a leader is to take this node's priority for zero when it passes on the lead.
@@ -58,6 +61,31 @@ func (s *Succession) handOverIfStalled(status raft.BasicStatus) {
 	}
 }
 
+// SyncTime returns how long the voters' disks make a hand-over take. It is zero while they are quick.
+func (s *Succession) SyncTime() time.Duration {
+	n := s.node
+	return handOverSyncs * min(n.Health.LastingSyncTime(), 2*n.ElectionTimeout)
+}
+
+// prolong follows each tick, before which the lead was being passed to successor, if to anyone. Raft gives
+// a hand-over up after an election timeout, and takes proposals again. On slow disks the successor would then never
+// have the last entry, or would stand with a log that has fallen behind. So the hand-over is begun again at once.
+func (s *Succession) prolong(successor uint64) {
+	n := s.node
+	status := n.raft.BasicStatus()
+	switch {
+	case successor == raft.None || status.RaftState != raft.StateLeader:
+		s.began = time.Time{}
+	case s.began.IsZero():
+		s.began = time.Now()
+	case status.LeadTransferee != raft.None:
+	case time.Since(s.began) < s.SyncTime() && n.inlet(successor) != nil: // one that stands answers no heartbeat
+		n.raft.TransferLeader(successor)
+	default:
+		s.began = time.Time{}
+	}
+}
+
 // HandOver passes the lead, if this node has it, to any voter that can take it.
 func (s *Succession) HandOver(ctx context.Context) error {
 	n := s.node
@@ -91,8 +119,7 @@ func (s *Succession) MoveLeader(ctx context.Context, to uint64) error {
 	if err != nil {
 		return err
 	}
-	// The successor syncs the last entries and its own vote, and then the others sync theirs.
-	ctx, cancel := context.WithTimeout(ctx, 2*n.ElectionTimeout+3*min(n.Health.SyncTime(), 2*n.ElectionTimeout))
+	ctx, cancel := context.WithTimeout(ctx, 2*n.ElectionTimeout+s.SyncTime())
 	defer cancel()
 	for {
 		way, valid := n.Routes.Get()

@@ -74,6 +74,7 @@ func (t *ticker) tickClocks() {
 	}
 	n.silence.suspect(status)
 	n.raft.Tick()
+	n.Succession.prolong(status.LeadTransferee)
 }
 
 // upkeep is the work that is due about once a heartbeat.
