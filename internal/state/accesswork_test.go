@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 const (
@@ -126,4 +127,18 @@ func TestEveryKeyOfALeaseIsCheckedHoweverManyShareASpan(t *testing.T) {
 			n.do(del(foreign, ""))
 		}
 	}
+}
+
+func TestKeepAlivesAreJudgedAsTheLogWouldAnswerThem(t *testing.T) {
+	n, controller := withController(t)
+	n.addUser("ann")
+	var all []KeepAlive
+	for _, c := range []Credential{controller, {CommonName: "ann"}, {CommonName: "root"}, {Token: "forged"}, {}} {
+		for _, id := range []int64{wideLease, narrowLease, 99} {
+			all = append(all, KeepAlive{ID: id, Credential: c})
+		}
+	}
+	judged := read(n, func(r backend.Reader) (Result, error) { return JudgeKeepAlives(r, all) })
+	same(t, "the TTLs", judged.TTLs, n.applyCommand(KeepAlives(all), true).TTLs)
+	same(t, "the first of them", judged.TTLs[:6], []int64{60, 60, 0, Unsettled, 60, 0})
 }

@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,9 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
-// The TTL is longer than three syncs, but a keep-alive can wait for two batches and for the mark of a write.
+// The TTL is longer than three syncs, but in the log a keep-alive can wait for two batches and for the mark of a write.
+//
+// Promises: lease-4.
 func TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease(t *testing.T) {
 	const ttl, delay = 8, 2300 * time.Millisecond
 	s := layOut(t, cluster.Options{
@@ -32,10 +35,7 @@ func TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease(t *testing.T) {
 	h := s.holderAt(followers[0], "")
 	h.hold(5, ttl)
 	for _, disk := range disks {
-		s.must(disk.Set(fault.Plan{Rules: []fault.Rule{
-			{Step: "log.sync", Action: fault.Slow, Delay: delay},
-			{Step: "log.mark.sync", Action: fault.Slow, Delay: delay},
-		}}))
+		s.must(disk.Set(fault.Plan{Rules: slowSyncs(delay)}))
 	}
 	for began := time.Now(); time.Since(began) < 2*ttl*time.Second && len(h.lost) == 0; {
 		asked := time.Now()
@@ -46,26 +46,44 @@ func TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease(t *testing.T) {
 	for _, disk := range disks {
 		s.must(disk.Set(fault.Plan{}))
 	}
-	knownbug.FailsAtTimes(t, h.firstLoss())
+	h.keeps(0)
 }
 
-// The TTL is ten syncs long, but nothing is renewed while the leader tries to hand over, or in the election after it.
-func TestStoppingALeaderOnSlowDisksEndsNoLiveLease(t *testing.T) {
-	const ttl, delay = 5, 500 * time.Millisecond
+func slowSyncs(delay time.Duration) []fault.Rule {
+	return []fault.Rule{
+		{Step: "log.sync", Action: fault.Slow, Delay: delay},
+		{Step: "log.mark.sync", Action: fault.Slow, Delay: delay},
+	}
+}
+
+// stopLeaderOnSlowDisks requires a hand-over, and returns the first loss of a lease.
+func stopLeaderOnSlowDisks(t *testing.T, ttl int64) error {
 	s, setDisks := startOnFaultyDisks(t)
 	leader, followers := s.roles()
 	h := s.holderAt(followers[0], "")
 	h.hold(5, ttl)
-	setDisks(
-		fault.Rule{Step: "log.sync", Action: fault.Slow, Delay: delay},
-		fault.Rule{Step: "log.mark.sync", Action: fault.Slow, Delay: delay},
-	)
-	time.Sleep(ttl * time.Second)
-	t.Logf("loss before the stop: %v", h.firstLoss())
+	setDisks(slowSyncs(500 * time.Millisecond)...)
+	s.awaitMetric(leader, directRenewals, 1)
+	s.put(leader, "under way", "")
 	s.must(leader.Terminate(s.within(patience)))
-	time.Sleep(ttl * time.Second)
+	if log := leader.Log(); strings.Contains(log, "could not hand over") {
+		t.Error("the leader did not hand over")
+	}
+	time.Sleep(time.Duration(ttl) * time.Second)
 	setDisks()
-	knownbug.FailsAtTimes(t, h.firstLoss())
+	return h.firstLoss()
+}
+
+// Promises: lease-4.
+func TestStoppingALeaderOnSlowDisksEndsNoLeaseOfSixteenSyncs(t *testing.T) {
+	if err := stopLeaderOnSlowDisks(t, 8); err != nil {
+		t.Error(err)
+	}
+}
+
+// The TTL is ten syncs long, but nothing is renewed while the votes and the new leader's first entry are synced.
+func TestStoppingALeaderOnSlowDisksEndsNoLiveLease(t *testing.T) {
+	knownbug.FailsAtTimes(t, stopLeaderOnSlowDisks(t, 5))
 }
 
 // firstLoss names a lease that the client has given up, if there is one.

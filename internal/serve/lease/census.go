@@ -27,6 +27,8 @@ type holder struct {
 	// filed is set if only the file has told of the lease. That names its first connection.
 	filed bool
 	away  absence
+	// expiring is set once this member has proposed the lease's end. Only a renewal in the log can then save it.
+	expiring bool
 }
 
 // An absence says whether an automatic hold has ended before a lease was renewed.

@@ -368,6 +368,8 @@ func (t *Timers) stillDue(at time.Duration, found []timer) (stamped, unstamped [
 		case running.Renewed == state.Unstamped:
 			unstamped = append(unstamped, running.LeaseStamp)
 		default:
+			running.holder.expiring = true
+			t.running.set(running)
 			stamped = append(stamped, running.LeaseStamp)
 		}
 	}
