@@ -23,6 +23,9 @@ func (k *Keeper) useHeld() time.Duration {
 	view := k.opts.Pin()
 	defer view.Release()
 	for _, token := range tokens {
+		if k.letsLapse(token) {
+			continue
+		}
 		life, live := auth.LifeOf(view, token)
 		// A file that lags may not know of a token yet. The log passes over one that has ended.
 		if !live || auth.EndsBefore(view, token, reading.Now+life*3/4) {

@@ -31,6 +31,8 @@ type trio struct {
 	closed atomic.Bool
 	// behind is set while no file has caught up.
 	behind atomic.Bool
+	// watched, if set, lists the tokens of open watches for the keepers that start afterwards.
+	watched func() []string
 }
 
 func newTrio(t *testing.T, ttl time.Duration) *trio { return newTrioAt(t, ttl, compat.Newest) }
@@ -70,6 +72,7 @@ func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) 
 			return c.Apply(command)
 		},
 	})
+	k.KeepHeld(c.watched)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(ctx) })

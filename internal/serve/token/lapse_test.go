@@ -52,3 +52,19 @@ func TestTokensOfReleases3And4EndDespiteUseButNotAllAtOnce(t *testing.T) {
 		c.expectValid("a token of release 5", recent, true)
 	})
 }
+
+// Promises: access-5.
+func TestAnOpenWatchKeepsNoTokenOfReleases3And4Alive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ttl = time.Minute
+		c := newTrio(t, ttl)
+		k, _ := c.run(1, new(atomic.Int64))
+		old, recent := c.oldLogin(k, 0), c.login(k)
+		c.watched = func() []string { return []string{old.Token, recent.Token} }
+		c.run(2, new(atomic.Int64))
+
+		time.Sleep(ttl * 5 / 2)
+		c.expectValid("a token of release 4", old, false)
+		c.expectValid("a token of release 5", recent, true)
+	})
+}

@@ -24,6 +24,9 @@ A login replaces an old token. Otherwise each replica stops extending it, at a m
 **A failed try.** With the secret replaced, the test still found it in a new backup. The storage engine had put the change in a buffer above the leaf, and an image has both.
 Changes of the settings' tree now go straight to their leaves.
 
+**A second way in.** An open watch came to count as a use of its token, by a path that did not ask `letsLapse`. So a token of release 4 with one watch still lived for ever.
+A test on real processes found that. Both paths now ask (`TestAnOpenWatchKeepsNoTokenOfReleases3And4Alive`).
+
 **Cost.** About 170 bytes for each user with a password, in clusters from before version 6. A client with an old token and no password must be given a new token.
 The settings' tree also lists the calls that wait for locks, so very many locks make a flush rewrite more leaves. That was not measured.
 
