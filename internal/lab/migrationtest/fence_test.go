@@ -60,6 +60,16 @@ func TestAnEtcd35IsNotFencedUntilItHasRoom(t *testing.T) {
 }
 
 // Promises: move-3.
+func TestAnEtcd35WhoseQuotaIsOffIsFenced(t *testing.T) {
+	flags := func(int) []string { return []string{"--quota-backend-bytes=-1"} }
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, NodeFlags: flags})
+	m.ok(m.client(m.etcd).Put(m.ctx, "k/held", ""))
+	m.follow(1)
+	m.cut("--ignore-clients")
+	m.requireFenced(m.client(m.etcd), 1)
+}
+
+// Promises: move-3.
 func TestAnEtcd35WithNoMetricsIsNotFenced(t *testing.T) {
 	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}})
 	m.intercept(1)

@@ -70,7 +70,8 @@ func (c *Cluster) requireRoomAt(ctx context.Context, m *member) error {
 		return fmt.Errorf("a member's quota cannot be read (%w)", err)
 	}
 	size, quota := m.status.Load().DbSize, int64(its.gauge("etcd_server_quota_backend_bytes"))
-	if quota <= size+ampleRoom {
+	quotaIsOff := quota < 0
+	if !quotaIsOff && quota <= size+ampleRoom {
 		return fmt.Errorf("%s has a file of %d bytes under a quota of %d", m.url, size, quota)
 	}
 	return nil
