@@ -130,7 +130,7 @@ func (a *Account) problems(s Status) (problems []string) {
 		problems = append(problems, "differs from another voter, and no audit has settled which is right")
 	} else if a.Self.Outdated() {
 		problems = append(problems, fmt.Sprint("serves nobody until a leader has raised the cluster's version to ", compat.Oldest))
-	} else if !s.Ready {
+	} else if !s.Ready && !a.Self.Store.Forked() {
 		problems = append(problems, "has not caught up since it started")
 	}
 	for _, kind := range []pb.AlarmType{pb.AlarmType_NOSPACE, pb.AlarmType_CORRUPT} {

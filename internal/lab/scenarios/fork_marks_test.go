@@ -30,6 +30,7 @@ func TestAStoppedStoreEndsNoLeaseAndSaysWhatAChoiceGivesUp(t *testing.T) {
 
 	s.run(r.reader)
 	s.allStop(r.voter, r.reader, bystander)
+	s.expectOperation(r.voter, true, "swapline resume --data-dir", "status")
 	revision := s.metric(r.voter, currentRevision)
 	for _, n := range []*node{r.reader, bystander} { // alone, the bystander has only its own disk's word
 		n.Kill()
