@@ -45,6 +45,7 @@ func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 		store.Published = func(_ *backend.View, fx state.Effects) { timers.Observe(fx.Leases) }
 		var running sync.WaitGroup
 		running.Go(func() { timers.Run(t.Context()) })
+		running.Go(func() { redials.Run(t.Context()) })
 		t.Cleanup(running.Wait)
 		store.Do(&pb.LeaseGrantRequest{ID: 1, TTL: ttl}, &pb.LeaseGrantRequest{ID: 2, TTL: ttl})
 		time.Sleep(lag)

@@ -110,9 +110,13 @@ func (t *Timers) Lend(ctx context.Context, body []byte) ([]byte, error) {
 	if err := t.awaitApplied(ctx, request.applied); err != nil {
 		return nil, err
 	}
+	redials, err := t.opts.Redials.lend()
+	if err != nil {
+		return nil, err
+	}
 	page, err := t.pageBefore(request.rest)
 	page.applied, _ = t.opts.Progress()
-	page.redials = t.opts.Redials.lend()
+	page.redials = redials
 	return page.encode(), err
 }
 
@@ -172,13 +176,13 @@ const (
 	leftField
 	clientField
 	formerField
-	outageField
+	longestRedialField
 	redialField
 )
 
 func (l loan) encode() []byte {
 	b := schema.AppendUintField(schema.AppendUintField(nil, appliedField, l.applied), restField, l.rest)
-	b = schema.AppendUintField(b, outageField, uint64(l.redials.past))
+	b = schema.AppendUintField(b, longestRedialField, uint64(l.redials.longest))
 	b = schema.AppendUintField(b, redialField, uint64(l.redials.left))
 	for _, one := range l.timers {
 		switch b = schema.AppendUintField(b, idField, uint64(one.id)); {
@@ -202,8 +206,8 @@ func decodeLoan(b []byte) (l loan, _ error) {
 			l.applied = f.Uint
 		case restField:
 			l.rest = f.Uint
-		case outageField:
-			l.redials.past = time.Duration(f.Uint)
+		case longestRedialField:
+			l.redials.longest = time.Duration(f.Uint)
 		case redialField:
 			l.redials.left = time.Duration(f.Uint)
 		case idField:

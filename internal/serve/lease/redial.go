@@ -4,10 +4,14 @@ package lease
 // minutes and a fifth. So when an outage ends, most clients are asleep, and a lease could run out before its holder
 // dials again. The leader therefore ends no lease for about as long as the outage lasted. Leases age meanwhile.
 //
+// An outage during that wait adds to what is left of it, since the same clients may still be asleep. So that
+// outages which keep coming keep no abandoned lease, one ends anyway once it is overdue by the longest of those waits.
+//
 // A member cannot tell an outage from its own absence. So once it follows a leader, it takes that leader's wait.
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -15,9 +19,11 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
+var errNotServing = errors.New("the cluster does not serve yet")
+
 // A ServiceRecord keeps across restarts the time at which all clients could last be connected.
 type ServiceRecord interface {
-	// LastServed returns the zero time if none has been recorded.
+	// LastServed returns the last run's record, or the zero time. It must not wait.
 	LastServed() time.Time
 	NoteServed(time.Time) error
 }
@@ -33,13 +39,35 @@ type Redials struct {
 	mu sync.Mutex
 	// servedAt is when the cluster was last seen to serve. It is zero until it has, in this run.
 	servedAt time.Time
-	// Clients may have been failing to dial from since, and may sleep until ends. Both are zero if none may.
-	since, ends time.Time
+	wait     redialWait
+}
+
+// A redialWait is zero once clients have had their time.
+type redialWait struct {
+	// left counts only the time in which the cluster serves.
+	left time.Duration
+	// longest is the most that left has been.
+	longest time.Duration
+}
+
+// backOff is what the clients' pauses between dials add to the wait.
+func (w redialWait) backOff() time.Duration { return max(w.left-redialMargin, 0) }
+
+func (w redialWait) afterOutage(length time.Duration) redialWait {
+	left := min(w.backOff()+max(length, leastOutage), longestRedial) + redialMargin
+	return redialWait{left: left, longest: max(w.longest, left)}
+}
+
+func (w redialWait) afterService(length time.Duration) redialWait {
+	if length >= w.left {
+		return redialWait{}
+	}
+	return redialWait{left: w.left - length, longest: w.longest}
 }
 
 // NewRedials takes a function that reports whether the cluster has a leader with a majority. It must not wait.
 func NewRedials(serving func() bool, record ServiceRecord, logger *slog.Logger) *Redials {
-	return &Redials{serving: serving, record: record, logger: logger, began: wait.NewSignal(), since: record.LastServed()}
+	return &Redials{serving: serving, record: record, logger: logger, began: wait.NewSignal()}
 }
 
 // Run watches for outages, and keeps the record, until ctx ends.
@@ -48,7 +76,7 @@ func (r *Redials) Run(ctx context.Context) {
 	defer watching.Wait()
 	watching.Go(func() { // apart, since a slow disk is no outage
 		for wait.Sleep(ctx, checkInterval) {
-			r.Left()
+			r.current()
 		}
 	})
 	var recorded time.Time
@@ -64,71 +92,50 @@ func (r *Redials) Run(ctx context.Context) {
 	}
 }
 
-// lastConnected stands still during a wait, since a second outage would find some clients still asleep.
+// lastConnected is set back during a wait, so that a restart adds to what is left of that.
 func (r *Redials) lastConnected() time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.servedAt.IsZero() || r.since.IsZero() {
-		return r.servedAt
-	}
-	return r.since
+	return r.servedAt.Add(-r.wait.backOff())
 }
 
 // Left returns how much longer leases wait for clients to dial.
-func (r *Redials) Left() time.Duration {
+func (r *Redials) Left() time.Duration { return r.current().left }
+
+func (r *Redials) current() redialWait {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
-	r.look(now)
-	return max(r.ends.Sub(now), 0)
-}
-
-// look needs r.mu.
-func (r *Redials) look(now time.Time) {
 	if !r.serving() {
-		return
+		return r.wait
 	}
-	restarted := r.servedAt.IsZero()
-	switch {
-	case restarted && r.since.IsZero():
-		// This is a new disk.
-	case restarted || now.Sub(r.servedAt) >= leastOutage:
-		if r.since.IsZero() {
-			r.since = r.servedAt
-		}
-		outage := max(now.Sub(r.since), leastOutage)
-		r.ends = now.Add(min(outage, longestRedial) + redialMargin)
+	now := time.Now()
+	last, restarted := r.servedAt, r.servedAt.IsZero()
+	if restarted {
+		last = r.record.LastServed()
+	}
+	switch gap := now.Sub(last); {
+	case last.IsZero(): // a new disk
+	case restarted || gap >= leastOutage:
+		r.wait = r.wait.afterOutage(min(gap, longestRedial))
 		r.began.Raise()
-	case now.After(r.ends):
-		r.since, r.ends = time.Time{}, time.Time{}
+	default:
+		r.wait = r.wait.afterService(gap)
 	}
 	r.servedAt = now
+	return r.wait
 }
 
-// A redialWait passes from the leader to a member. It is zero if there is none.
-type redialWait struct {
-	// past is the time since the outage began.
-	past, left time.Duration
-}
-
-func (r *Redials) lend() redialWait {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	r.look(now)
-	if !r.ends.After(now) {
-		return redialWait{}
+// lend fails until this leader has noticed that an outage is over, since its wait begins only then.
+func (r *Redials) lend() (redialWait, error) {
+	if !r.serving() {
+		return redialWait{}, errNotServing
 	}
-	return redialWait{past: max(now.Sub(r.since), 0), left: r.ends.Sub(now)}
+	return r.current(), nil
 }
 
 // borrow replaces this member's wait with the leader's.
 func (r *Redials) borrow(leaders redialWait) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
-	r.servedAt, r.since, r.ends = now, time.Time{}, time.Time{}
-	if leaders.left > 0 {
-		r.since, r.ends = now.Add(-leaders.past), now.Add(leaders.left)
-	}
+	r.servedAt, r.wait = time.Now(), leaders
 }

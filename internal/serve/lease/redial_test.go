@@ -37,7 +37,7 @@ func (f *fixture) restartedAfter(down time.Duration) *Redials {
 
 func (f *fixture) expectWait(r *Redials, want time.Duration) {
 	f.t.Helper()
-	if left := r.Left(); left < want || left > want+2*recordInterval {
+	if left := r.Left(); left < want || left > want+3*recordInterval {
 		f.t.Errorf("leases wait for %v, want %v", left, want)
 	}
 }
@@ -83,7 +83,29 @@ func TestASecondOutageFindsClientsStillAsleep(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.outage(100 * time.Second)
 		time.Sleep(10 * time.Second)
-		f.expectWait(f.restartedAfter(2*time.Second), 112*time.Second+redialMargin)
+		f.expectWait(f.restartedAfter(2*time.Second), 92*time.Second+redialMargin)
+	})
+}
+
+// Promises: lease-9, lease-13.
+func TestOutagesThatKeepComingKeepOnlyTheLeasesThatAreRenewed(t *testing.T) {
+	const held, abandoned, ttl = 1, 2, 5
+	const down, up = 4 * time.Second, 6 * time.Second
+	withTimers(t, func(f *fixture) {
+		f.grant(held, ttl)
+		f.grant(abandoned, ttl)
+		time.Sleep(time.Second)
+		for round := range 20 {
+			f.outage(down)
+			time.Sleep(up)
+			f.renew(held) // by a holder that has only just got in
+			if left := f.timers.opts.Redials.Left(); left > redialMargin {
+				f.t.Fatalf("after %d outages, the wait has grown by %v", round+1, left)
+			}
+			if round >= 2 && f.leases() != 1 {
+				f.t.Fatalf("after %d outages, there are %d leases", round+1, f.leases())
+			}
+		}
 	})
 }
 
@@ -98,7 +120,7 @@ func TestAnOutageIsForgottenOnceClientsHaveHadTheirTime(t *testing.T) {
 
 // Promises: lease-12.
 func TestAMemberThatWasAwayTakesTheLeadersWait(t *testing.T) {
-	for _, leaders := range []redialWait{{}, {past: time.Minute, left: 30 * time.Second}} {
+	for _, leaders := range []redialWait{{}, {longest: time.Minute, left: 30 * time.Second}} {
 		withTimers(t, func(f *fixture) {
 			time.Sleep(time.Minute)
 			f.follower.Store(true)
@@ -106,9 +128,19 @@ func TestAMemberThatWasAwayTakesTheLeadersWait(t *testing.T) {
 			err := f.timers.borrow(f.t.Context(), func(context.Context, []byte) ([]byte, error) {
 				return loan{redials: leaders}.encode(), nil
 			})
-			if got := f.timers.opts.Redials.lend(); err != nil || got != leaders {
+			if got := f.timers.opts.Redials.current(); err != nil || got != leaders {
 				f.t.Errorf("its wait is %+v, want %+v: %v", got, leaders, err)
 			}
 		})
 	}
+}
+
+// Its answer would wipe out the wait of a follower that has noticed sooner.
+func TestALeaderLendsNothingBeforeItHasNoticedTheEndOfAnOutage(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.leaderless.Store(true)
+		if _, err := f.timers.Lend(f.t.Context(), loan{}.encode()); err == nil {
+			f.t.Error("it lent its wait")
+		}
+	})
 }

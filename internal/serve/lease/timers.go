@@ -247,12 +247,10 @@ func (t *Timers) finishRebuild() error {
 	return err
 }
 
-func (t *Timers) mayExpire() bool { return t.opts.IsLeader() && t.opts.Redials.Left() == 0 }
-
 // expireDue ends the leases that are due, and reports whether to look again at once.
 func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	now, applied, committed := t.look()
-	if !t.mayExpire() || t.cutoff == nil && len(t.due(now, 1)) == 0 {
+	if !t.opts.IsLeader() || t.cutoff == nil && len(t.due(now, 1)) == 0 {
 		t.cutoff = nil
 		return false
 	}
@@ -289,7 +287,7 @@ func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
 	var batches errgroup.Group
 	batches.SetLimit(expiriesInFlight)
 	for some := range slices.Chunk(all, expiryBatch) {
-		if ctx.Err() != nil || !t.mayExpire() {
+		if ctx.Err() != nil || !t.opts.IsLeader() {
 			break
 		}
 		batches.Go(func() error { return t.expire(ctx, at, some) })
@@ -378,10 +376,12 @@ func (t *Timers) stillDue(at time.Duration, found []timer) (stamped, unstamped [
 
 // lastDeadline returns the latest deadline that counts as passed, both at a time and now. It needs t.mu.
 func (t *Timers) lastDeadline(at time.Duration) time.Duration {
-	if at = min(at, t.clock.now()); t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
-		return at - grace
+	at = min(at, t.clock.now())
+	overdue := t.opts.Redials.current().longest
+	if t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
+		overdue = max(overdue, grace)
 	}
-	return at
+	return at - overdue
 }
 
 func (t *Timers) count() int {

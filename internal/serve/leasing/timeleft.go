@@ -14,6 +14,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/members"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/serve/lease"
 	"github.com/swapline/swapline/internal/serve/write"
@@ -77,11 +78,12 @@ func decodeTimes(b []byte, count int) ([]time.Duration, error) {
 
 // TimeLeft compares the members' timers.
 type TimeLeft struct {
-	store  *store.Store
-	peers  members.Peers
-	health *health.Judge
-	writes *write.Path
-	timers *lease.Timers // nil on a read replica
+	store   *store.Store
+	peers   members.Peers
+	health  *health.Judge
+	writes  *write.Path
+	timers  *lease.Timers // nil on a read replica
+	singles singleCalls
 }
 
 // settle is for the leader. It returns a time for each lease that holds whichever member leads next.
@@ -130,6 +132,14 @@ func (t *TimeLeft) ask(ctx context.Context, member state.Member, q question) ([]
 		return nil, errBehind
 	}
 	to := peer.Address{URL: member.PeerURLs[0], Member: member.ID}
+	times, err := t.call(ctx, to, q)
+	if err != nil && len(q.ids) > 1 && t.store.Version() < compat.Sixth && !unanswered(err) {
+		return t.callOneByOne(ctx, to, q)
+	}
+	return times, err
+}
+
+func (t *TimeLeft) call(ctx context.Context, to peer.Address, q question) ([]time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeLeftTimeout+t.peers.Network.RoundTrip(to))
 	defer cancel()
 	reply, err := t.peers.Network.Call(ctx, to, peer.CallTimeLeft, q.encode())

@@ -38,8 +38,7 @@ type TTLs struct {
 
 	batches *batch.Batcher[pendingQuestion]
 	room    *semaphore.Weighted
-	// singleCalls bounds the calls of askOneByOne.
-	singleCalls *semaphore.Weighted
+	singles singleCalls
 }
 
 // A pendingQuestion waits for its batch.
@@ -58,7 +57,7 @@ func newTTLs(life context.Context, o Options, left *TimeLeft) *TTLs {
 		life: life, store: o.Store, leader: o.Leader, reads: o.Reads, migration: o.Migration, left: left,
 		electionTimeout: o.ElectionTimeout,
 		room:            semaphore.NewWeighted(mostAsked),
-		singleCalls:     semaphore.NewWeighted(mostSingleCalls),
+		singles:         newSingleCalls(),
 	}
 	t.batches = batch.New(batch.Spacing{Prompt: questionSpacing}, t.answerBatch)
 	return t
