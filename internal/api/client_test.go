@@ -184,7 +184,7 @@ func TestWatcherLeavesACutOffReplica(t *testing.T) {
 
 // One client knows no other replica, and outlasts the partition. The other does not resume by itself, and is told to.
 //
-// Promises: api-6.
+// Promises: watch-14.
 func TestWatchersThatCannotMoveMissNothingInAPartition(t *testing.T) {
 	h := start(t, cluster.Options{Size: 3, Proxy: true})
 	alone, leader := h.follower(), must(h.Leader(h.ctx))

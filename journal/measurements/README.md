@@ -21,3 +21,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [cost-of-the-fixes-since-f7ed10af](cost-of-the-fixes-since-f7ed10af.md) | The full load, beside the fourth release | current |
 | [reads-over-500-ms](reads-over-500-ms.md) | The single runs in which reads missed their limit | current |
 | [refused-writes-and-cancelled-watches](refused-writes-and-cancelled-watches.md) | What the refusals and cancellations in the runs of failures were | current |
+| [handshakes-on-three-cores](handshakes-on-three-cores.md) | Why handshakes use one core of three | current |

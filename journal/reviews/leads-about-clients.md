@@ -10,11 +10,11 @@ A figure is one run unless it says otherwise. etcd is 3.7.4 unless named.
 | One lease that may not be renewed ends its stream | 8 of 10 other leases were lost, 3 on etcd, and none without the denial | [Fixed](../bugs/client-libraries/denied-keep-alive-costs-other-leases.md) |
 | 40,000 wrong passwords get reads refused | 513 of 660 were refused. Not run on etcd | [Fixed for all calls but logins](../bugs/costly-logins/waiting-logins-get-reads-refused.md) |
 | A dark member of etcd costs a lease before a cut | A pause of the follower in use lost 15 of 20 leases of 3 s and 14 of 20 of 5 s. A stop of Swapline's leader after that pause lost four in each of two runs of five | [Fixed](../bugs/following-etcd/dark-follower-costs-leases.md). By reading, a new leader can still wait 2 s to greet the dark member. Shortening only that wait did not help: one of six runs lost 36 leases |
-| Keep-alives through grpc-proxy fail with authentication | 5 of 5 leases were lost, as on etcd and 3.6.18. None was on 3.5.12 or 3.6.4, or without authentication | [Known issue](../../docs/known-issues.md#etcds-proxy-renews-no-lease-with-a-users-token). The only fix here would let strangers renew |
-| Patroni cannot start with authentication | `patronictl list` of 3.0.2 finds no members, as on etcd, 3.5.37 and 3.6.18. It works on 3.5.12 and 3.6.4, and everywhere with `use_proxies` | [Known issue](../../docs/known-issues.md#patroni-lists-the-members-before-it-logs-in). The only fix here would list the members to strangers |
-| Node's breaker blocks keep-alives | With one endpoint and an outage of 0.8 s, 3 of 3 leases of 3 s were lost, as on etcd. None was at 5 or 10 s, or with the breaker off. With three endpoints none was lost in two runs, though one client's breakers all opened | [Known issue](../../docs/known-issues.md#nodes-client-loses-a-short-lease-after-an-outage). A longer grace after outages would delay every failover, and was not tried |
-| Raw Watch streams are balanced away | 32 of 60 on Go clients' connections were ended within 25 s, and none on plain gRPC connections. etcd does not balance | [Known issue](../../docs/known-issues.md#a-raw-watch-stream-on-a-go-clients-connection-is-moved). They carry the header by which that client is known |
-| Holders are sent to dark endpoints | Of three endpoints, one was paused and one stopped. 15 of 30 default clients lost leases of 10 s, 13 on etcd, and 10 with the pause alone. With the manual's pings and TTL none did | The [known issue of dark endpoints](../../docs/known-issues.md#a-go-clients-endpoint-goes-dark), whose advice covers it |
+| Keep-alives through grpc-proxy fail with authentication | 5 of 5 leases were lost, as on etcd and 3.6.18. None was on 3.5.12 or 3.6.4, or without authentication | [Known issue](../../docs/known-issues.md). The only fix here would let strangers renew |
+| Patroni cannot start with authentication | `patronictl list` of 3.0.2 finds no members, as on etcd, 3.5.37 and 3.6.18. It works on 3.5.12 and 3.6.4, and everywhere with `use_proxies` | [Known issue](../../docs/known-issues.md). The only fix here would list the members to strangers |
+| Node's breaker blocks keep-alives | With one endpoint and an outage of 0.8 s, 3 of 3 leases of 3 s were lost, as on etcd. None was at 5 or 10 s, or with the breaker off. With three endpoints none was lost in two runs, though one client's breakers all opened | [Known issue](../../docs/known-issues.md). A longer grace after outages would delay every failover, and was not tried |
+| Raw Watch streams are balanced away | 32 of 60 on Go clients' connections were ended within 25 s, and none on plain gRPC connections. etcd does not balance | [Known issue](../../docs/known-issues.md). They carry the header by which that client is known |
+| Holders are sent to dark endpoints | Of three endpoints, one was paused and one stopped. 15 of 30 default clients lost leases of 10 s, 13 on etcd, and 10 with the pause alone. With the manual's pings and TTL none did | The [known issue of dark endpoints](../../docs/known-issues.md), whose advice covers it |
 | Leases and holds across a switch of regions | A switch there and back lost none of 40 renewed leases of 3 and 10 s, with a hold or without. An abandoned lease of 5 s outlasted both under a hold of 45 s, and ended at 64 s | No bug. By reading, a hold is counted down in the log every 10 s, so each restarted leader can lengthen it |
 | HAProxy applies a put twice | See below | The manual now says to [use `mode tcp`](../../docs/operate/clients.md#proxies). No test: CI has no HAProxy |
 

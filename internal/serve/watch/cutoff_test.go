@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Promises: api-5, api-6.
+// Promises: watch-14.
 func TestACutOffReplicaEndsEveryClientsStream(t *testing.T) {
 	inWorld(t, func(w *world) {
 		c := w.connectWithWindow(caller{simple: true}, 4)

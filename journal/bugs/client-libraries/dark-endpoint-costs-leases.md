@@ -1,6 +1,6 @@
 # A dark endpoint costs a Go client with no pings its leases
 
-**Status:** open, as a [limit](../../../docs/known-issues.md#a-go-clients-endpoint-goes-dark). No change of the server can mend it.
+**Status:** open, as a [limit](../../../docs/known-issues.md). No change of the server can mend it.
 
 **Found by** a model-run test of leases. 90 clients with default settings had all three voters as endpoints, and leases of 3, 10 and 30 s at one follower. All that follower's packets were dropped, and all 90 lost their leases, as they do on etcd 3.7.
 

@@ -1,6 +1,6 @@
 # Behind etcd's grpc-proxy, Node repeats a write that timed out
 
-**Status:** open. It is one more trigger of a [known limit](../../../docs/known-issues.md#nodes-client-repeats-a-write).
+**Status:** open. It is one more trigger of a [known limit](../../../docs/known-issues.md).
 
 **Found by** a model-run test of [the fix for direct clients](node-repeats-a-write-whose-reply-is-dropped.md). While a follower heard no peer for 10 s, 9 of 465 keys were put twice.
 

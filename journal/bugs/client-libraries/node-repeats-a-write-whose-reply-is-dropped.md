@@ -1,6 +1,6 @@
 # Node repeated a write whose reply was dropped
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#nodes-client-repeats-a-write).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md).
 
 **Found by** a model-run test of [an earlier fix](../memory-budget/applied-write-passes-for-refused.md). Both releases have it.
 

@@ -6,10 +6,10 @@
 
 | Entry | About | Status |
 |---|---|---|
-| [fleet-queues-at-first-restart-after-upgrade](fleet-queues-at-first-restart-after-upgrade.md) | A fleet with passwords queued for bcrypt at the first restart after an upgrade | open |
+| [fleet-queues-at-first-restart-after-upgrade](fleet-queues-at-first-restart-after-upgrade.md) | A fleet with passwords queued for bcrypt at the first restart after an upgrade | fixed |
 | [holders-of-one-password-each-hash-it](holders-of-one-password-each-hash-it.md) | Holders of one password each had it hashed, and lost leases in an upgrade | fixed |
-| [leases-end-while-logins-queue](leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in | open in part |
+| [leases-end-while-logins-queue](leases-end-while-logins-queue.md) | Leases ended while their holders queued to log in | fixed |
 | [logins-pass-one-at-a-time-at-a-lagging-replica](logins-pass-one-at-a-time-at-a-lagging-replica.md) | A lagging replica took logins one at a time, and renewed leases ended | fixed |
 | [wrong-passwords-lock-out-valid-clients](wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in | fixed |
 | [old-login-passes-for-a-lookup](old-login-passes-for-a-lookup.md) | A lagging replica of 9055fe2 answered every login with an empty token | fixed |
-| [waiting-logins-get-reads-refused](waiting-logins-get-reads-refused.md) | Waiting logins got other clients' reads refused | open in part |
+| [waiting-logins-get-reads-refused](waiting-logins-get-reads-refused.md) | Waiting logins got other clients' reads refused | fixed |

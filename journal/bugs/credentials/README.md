@@ -22,5 +22,7 @@
 | [usage-page-ignores-gateway-settings](usage-page-ignores-gateway-settings.md) | The usage page ignored the gateway's settings | fixed |
 | [version-1-revocation-list-refused](version-1-revocation-list-refused.md) | A revocation list of version 1 was not loaded | fixed |
 | [auth-enable-stops-a-read-replica](auth-enable-stops-a-read-replica.md) | `auth enable` did not ask read replicas, and an exposed one stopped | fixed |
-| [revocation-on-a-starved-replica](revocation-on-a-starved-replica.md) | A revocation in a huge list is late on a starved replica | open in part |
+| [revocation-on-a-starved-replica](revocation-on-a-starved-replica.md) | A revocation in a huge list is late on a starved replica | fixed |
 | [backup-and-token-allow-fast-guesses](backup-and-token-allow-fast-guesses.md) | A backup and a token allowed fast guesses at a password | fixed from version 5 |
+| [expired-certificate-keeps-its-connection](expired-certificate-keeps-its-connection.md) | An expired certificate went on working on its open connection | fixed |
+| [old-tokens-outlive-the-fix](old-tokens-outlive-the-fix.md) | Tokens of releases 3 and 4 still allowed fast guesses | fixed |

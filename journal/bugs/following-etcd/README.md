@@ -9,7 +9,7 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [new-read-replica-goes-round-etcd](new-read-replica-goes-round-etcd.md) | A new read replica answered for leases without etcd | fixed |
 | [mirror-follows-a-restored-etcd](mirror-follows-a-restored-etcd.md) | The mirror followed an etcd that had been restored | fixed |
 | [cut-misses-clients-on-etcds-second-url](cut-misses-clients-on-etcds-second-url.md) | The cut overlooked the clients on one of etcd's URLs | fixed |
-| [space-alarm-lifts-the-fence-of-etcd-35](space-alarm-lifts-the-fence-of-etcd-35.md) | A fenced etcd 3.5 took deletions after its space alarm | fixed |
+| [space-alarm-lifts-the-fence-of-etcd-35](space-alarm-lifts-the-fence-of-etcd-35.md) | A fenced etcd 3.5 took deletions after its space alarm | replaced |
 | [early-etcd-35-loses-a-deletion](early-etcd-35-loses-a-deletion.md) | The mirror copied half of a transaction from etcd 3.5.12 | fixed |
 | [old-password-works-while-roles-change](old-password-works-while-roles-change.md) | An old password worked for as long as roles kept changing | fixed |
 | [leader-sticks-to-etcds-learner](leader-sticks-to-etcds-learner.md) | The leader stuck to a learner of etcd | fixed |
@@ -23,18 +23,18 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [last-state-of-a-killed-etcd](last-state-of-a-killed-etcd.md) | `--last-state-of` confirmed the file of a killed etcd | fixed |
 | [restore-with-the-same-last-changes](restore-with-the-same-last-changes.md) | The mirror followed a restored etcd whose last changes were the same | fixed |
 | [key-changed-twice](key-changed-twice.md) | A revision that changed a key twice was taken for a restore | fixed |
-| [half-a-fence](half-a-fence.md) | Half of a fence lost writes on a member of etcd 3.5, or was left for good | open in part |
+| [half-a-fence](half-a-fence.md) | Half of a fence lost writes on a member of etcd 3.5, or was left for good | replaced |
 | [certificates-user-could-be-deleted](certificates-user-could-be-deleted.md) | The user of the migration's certificate could be deleted | fixed |
 | [revoked-lease-is-renewed](revoked-lease-is-renewed.md) | A revoked lease was renewed before the cut | fixed |
 | [paused-etcd-ends-a-lease](paused-etcd-ends-a-lease.md) | A paused leader of etcd ends a renewed lease | a limit |
-| [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | open in part |
+| [refrozen-etcd-35](refrozen-etcd-35.md) | `--last-state-of` confirmed an etcd 3.5 that was frozen twice | fixed |
 | [priority-returns-the-lead-to-a-voter-without-etcd](priority-returns-the-lead-to-a-voter-without-etcd.md) | `--leader-priority` kept returning the lead to a voter that could not reach etcd | fixed |
-| [unheard-member-lifts-the-fence](unheard-member-lifts-the-fence.md) | A member of etcd 3.5 that was down for the cut lifted the fence | fixed |
+| [unheard-member-lifts-the-fence](unheard-member-lifts-the-fence.md) | A member of etcd 3.5 that was down for the cut lifted the fence | replaced |
 | [restore-that-looks-like-a-deletion](restore-that-looks-like-a-deletion.md) | A restore of etcd passed for a deletion and a compaction | fixed, but for a limit |
 | [live-lease-is-called-gone](live-lease-is-called-gone.md) | Before the cut, a live lease was called gone | fixed |
-| [revoked-right-ends-late](revoked-right-ends-late.md) | A right or a password that was changed on etcd ended late | open in part |
+| [revoked-right-ends-late](revoked-right-ends-late.md) | A right or a password that was changed on etcd ended late | replaced |
 | [etcd-reverted-with-its-memory](etcd-reverted-with-its-memory.md) | The mirror trusted an etcd that was reverted with its memory | fixed |
-| [late-alarm-gives-errors-of-space](late-alarm-gives-errors-of-space.md) | A failed cut's late alarm gave clients `database space exceeded` | fixed |
+| [late-alarm-gives-errors-of-space](late-alarm-gives-errors-of-space.md) | A failed cut's late alarm gave clients `database space exceeded` | replaced |
 | [operators-run-cannot-repeat-its-cut](operators-run-cannot-repeat-its-cut.md) | The operator's fault run could not repeat a cut that had been made | fixed |
 | [backup-lacks-granted-leases](backup-lacks-granted-leases.md) | A backup from before the cut lacked leases that Swapline had granted | fixed |
 | [user-who-changes-roles-is-denied](user-who-changes-roles-is-denied.md) | Before the cut, a user who changed roles was denied, and reads failed | fixed |
@@ -46,10 +46,10 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [overdue-keep-alive-costs-others-their-leases](overdue-keep-alive-costs-others-their-leases.md) | The keep-alive of an overdue lease cost other clients their leases | fixed |
 | [changing-role-stops-the-copy-of-rights](changing-role-stops-the-copy-of-rights.md) | A widely held role that kept changing stopped the copy of rights | fixed |
 | [write-on-its-way-passes-a-revocation](write-on-its-way-passes-a-revocation.md) | A write on its way to etcd passed a revocation made there | open in part |
-| [comparison-blocks-logins](comparison-blocks-logins.md) | A comparison of the keys blocked logins, and so cost every lease | open in part |
+| [comparison-blocks-logins](comparison-blocks-logins.md) | A comparison of the keys blocked logins, and so cost every lease | fixed |
 | [permission-with-no-key](permission-with-no-key.md) | A permission with no key granted what etcd had denied | fixed |
 | [long-name-stops-all-writes](long-name-stops-all-writes.md) | A very long name of a user or role stopped all writes | fixed |
 | [login-hangs-at-a-cut-off-replica](login-hangs-at-a-cut-off-replica.md) | Before the cut, a login waited 7 s at a replica that was cut off | fixed |
 | [reads-take-no-relay](reads-take-no-relay.md) | Before the cut, no read went round a broken link to the leader | fixed |
 | [nameless-login](nameless-login.md) | A login with no name is not checked by etcd | not a bug |
-| [dark-follower-costs-leases](dark-follower-costs-leases.md) | A follower of etcd that went dark cost the fleet its short leases | fixed |
+| [dark-follower-costs-leases](dark-follower-costs-leases.md) | A follower of etcd that went dark cost the fleet its short leases | replaced |

@@ -8,7 +8,7 @@
 |---|---|---|
 | [clone-with-memory-keeps-its-id](clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original | fixed |
 | [copy-displaces-its-original](copy-displaces-its-original.md) | A copy of a voter's volume displaced its original | open |
-| [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | fixed |
+| [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | replaced |
 | [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
 | [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | fixed |
 | [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
@@ -22,14 +22,14 @@
 | [replica-ahead-of-its-upstream-mixes-histories](replica-ahead-of-its-upstream-mixes-histories.md) | A read replica that was ahead of its upstream could be fed another history | fixed |
 | [restore-goes-by-slow-clocks](restore-goes-by-slow-clocks.md) | A restore went by slow clocks, though one founder had the right time | fixed |
 | [resume-outlasts-its-election](resume-outlasts-its-election.md) | One `swapline resume` covered a second reboot | fixed |
-| [restart-counts-as-a-reboot-at-version-3](restart-counts-as-a-reboot-at-version-3.md) | At cluster version 3, a plain restart counted as a reboot | fixed |
-| [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open in part |
+| [restart-counts-as-a-reboot-at-version-3](restart-counts-as-a-reboot-at-version-3.md) | At cluster version 3, a plain restart counted as a reboot | replaced |
+| [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open |
 | [reverted-first-voter-outgrows-its-peers](reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered | replaced |
 | [reverted-first-voter-serves-alone](reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called | fixed |
 | [reverted-volume-forgets-writes](reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write | replaced |
 | [reverts-that-went-unexposed](reverts-that-went-unexposed.md) | Two reverts that went unexposed | fixed |
-| [revisions-repeat-after-a-start-in-the-future](revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future | open in part |
-| [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open in part |
+| [revisions-repeat-after-a-start-in-the-future](revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future | open |
+| [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open |
 | [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
 | [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |
@@ -37,11 +37,11 @@
 | [voters-serve-on-after-proof-of-a-loss](voters-serve-on-after-proof-of-a-loss.md) | Reverted voters served on after a replica had shown them the lost writes | fixed |
 | [unregistered-old-primary-never-yields](unregistered-old-primary-never-yields.md) | An old primary that was unregistered during an upgrade never yielded | fixed |
 | [unproven-candidate-stays-out](unproven-candidate-stays-out.md) | A rebooted voter that stood as another won stayed out for good | fixed |
-| [lone-member-behind-a-revived-log](lone-member-behind-a-revived-log.md) | A lone member did not stop voters that had revived the end of a log | open in part |
-| [accepted-loss-stops-later-voters](accepted-loss-stops-later-voters.md) | An accepted loss stopped later voters again | fixed |
-| [reverted-voter-on-the-third-release](reverted-voter-on-the-third-release.md) | A reverted voter that still runs the third release loses a write | open |
+| [lone-member-behind-a-revived-log](lone-member-behind-a-revived-log.md) | A lone member did not stop voters that had revived the end of a log | replaced |
+| [accepted-loss-stops-later-voters](accepted-loss-stops-later-voters.md) | An accepted loss stopped later voters again | replaced |
+| [reverted-voter-on-the-third-release](reverted-voter-on-the-third-release.md) | A reverted voter that still runs the third release loses a write | replaced |
 | [revert-to-before-an-upgrade](revert-to-before-an-upgrade.md) | Voters that were reverted to before their upgrade served on when shown their loss | fixed |
-| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | open in part |
-| [inherited-choice-skips-no-revisions](inherited-choice-skips-no-revisions.md) | Voters that heard of a choice at second hand used the lost revisions again | fixed |
-| [original-majority-yields-to-a-revived-log](original-majority-yields-to-a-revived-log.md) | The original majority gave way to one that had revived the end of a log | open in part |
-| [stray-learner-stops-a-sound-majority](stray-learner-stops-a-sound-majority.md) | A reverted first voter's learner stopped a sound majority | fixed |
+| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | open |
+| [inherited-choice-skips-no-revisions](inherited-choice-skips-no-revisions.md) | Voters that heard of a choice at second hand used the lost revisions again | replaced |
+| [original-majority-yields-to-a-revived-log](original-majority-yields-to-a-revived-log.md) | The original majority gave way to one that had revived the end of a log | replaced |
+| [stray-learner-stops-a-sound-majority](stray-learner-stops-a-sound-majority.md) | A reverted first voter's learner stopped a sound majority | replaced |

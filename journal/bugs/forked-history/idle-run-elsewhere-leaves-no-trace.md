@@ -1,6 +1,6 @@
 # A volume's run on another machine left no trace
 
-**Status:** fixed, but for [a limit](../../../docs/known-issues.md#a-volume-is-resumed-on-another-machine-and-then-reverted).
+**Status:** fixed, but for [a limit](../../../docs/known-issues.md).
 
 **Found by** a model-run reading of [the rule on proving a disk](../../decisions/membership/proving-a-disk.md).
 

@@ -1,6 +1,6 @@
 # Voters that were reverted to before a restore served on beside its read replica
 
-**Status:** open in part. See the [known issue](../../../docs/known-issues.md#voters-are-reverted-from-one-restore-to-an-earlier-one).
+**Status:** open in part. See the [known issue](../../../docs/known-issues.md).
 
 **Found by** a model-run test of the operator's tools. The voters logged only that a peer belonged to another cluster, and answered without the write that the peer had.
 

@@ -1,6 +1,6 @@
 # A reverted first voter's history went on although its peers had returned
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#a-first-voter-is-reverted-to-when-it-was-alone).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md).
 
 **Found by** model-run tests of the fixes for [a reverted first voter](reverted-first-voter-outgrows-its-peers.md), as two unit tests. A third way showed on separate processes while they were being fixed.
 

@@ -1,6 +1,6 @@
 # Revisions repeat after a cluster that started in the future
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#wrong-clocks-make-revisions-repeat-after-a-restore).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md).
 
 **Found by** reading, with the fix for [restores in quick succession](revisions-repeat-after-quick-second-restore.md). **Two triggers are fixed, and the rest is open.**
 

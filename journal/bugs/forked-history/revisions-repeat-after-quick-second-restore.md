@@ -1,6 +1,6 @@
 # Revisions repeated after restores in quick succession
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#wrong-clocks-make-revisions-repeat-after-a-restore).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md).
 
 **Found by** a model-run test of the operator's tools.
 

@@ -1,6 +1,6 @@
 # Reverted voters served on after a replica had shown them the lost writes
 
-**Status:** fixed, but for [a limit](../../../docs/known-issues.md#voters-are-reverted-together-with-their-counters).
+**Status:** fixed, but for [a limit](../../../docs/known-issues.md).
 
 **Found by** a model-run reading of the known limits.
 

@@ -5,7 +5,7 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 
 | Entry | About | Status |
 |---|---|---|
-| [revert-repeated-a-write](revert-repeated-a-write.md) | A repeat after a lost reply undid deletions | fixed |
+| [revert-repeated-a-write](revert-repeated-a-write.md) | A repeat after a lost reply undid deletions | replaced |
 | [revert-preview](revert-preview.md) | The preview missed later puts | fixed |
 | [restored-mirror](restored-mirror.md) | A restored mirror made two stores | fixed |
 | [uncopied-leases](uncopied-leases.md) | Leased keys of a restored mirror never expired | fixed |
@@ -18,7 +18,7 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [leases-end-in-a-copy](leases-end-in-a-copy.md) | Leases ended in a copy, and `make-mirror` deleted live keys | fixed |
 | [revert-starves-under-a-rate-limit](revert-starves-under-a-rate-limit.md) | `revert` starved itself under a rate limit | fixed |
 | [export-drops-quotas](export-drops-quotas.md) | An export left quotas behind, and did not say so | fixed |
-| [revert-and-a-hung-replica](revert-and-a-hung-replica.md) | `revert` waited for a hung watch, and passed over a hung member of etcd | fixed |
+| [revert-and-a-hung-replica](revert-and-a-hung-replica.md) | `revert` waited for a hung watch, and passed over a hung member of etcd | replaced |
 | [linked-copy-of-an-archive](linked-copy-of-an-archive.md) | A hard-linked copy of an archive restored with no point | fixed |
 | [recovery-ends-the-upgrade-hold](recovery-ends-the-upgrade-hold.md) | A recovery ended `upgrade hold` | fixed |
 | [volume-snapshot-of-an-archive](volume-snapshot-of-an-archive.md) | A fresh snapshot of an archive's volume restored with no point | fixed |
@@ -26,4 +26,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [advice-drops-the-writes-since-the-cut](advice-drops-the-writes-since-the-cut.md) | The advice for a disk from before the cut dropped all later writes | fixed |
 | [archive-of-a-migration](archive-of-a-migration.md) | `--until REVISION` gave an earlier revision from before a cut | fixed |
 | [two-archives-across-a-rollback](two-archives-across-a-rollback.md) | A restore took two archives of one cluster for one history | fixed |
-| [revert-behind-a-passing-key](revert-behind-a-passing-key.md) | A revert put back a key that was created and deleted just ahead of it | open in part |
+| [revert-behind-a-passing-key](revert-behind-a-passing-key.md) | A revert put back a key that was created and deleted just ahead of it | replaced |

@@ -1,6 +1,6 @@
 # An empty cluster went on beside voters that had the data
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#voters-with-no-store-id-all-lose-their-disks).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md).
 
 **Found by** a model-run test of membership. The documents admitted it.
 

@@ -1,6 +1,6 @@
 # Wiped founders that hear no survivor found an empty store
 
-**Status:** open, as a [known issue](../../../docs/known-issues.md#voters-with-no-store-id-all-lose-their-disks).
+**Status:** open, as a [known issue](../../../docs/known-issues.md).
 
 **Found by** a model-run test of membership, as part of [a wider bug](wiped-founders-found-again.md). **It is open, and no fix is possible.**
 

@@ -24,7 +24,7 @@
 | [long-write-with-an-old-leader-or-no-token](long-write-with-an-old-leader-or-no-token.md) | A long write can cost a lease under an earlier release, or with no live token | replaced |
 | [many-deletions-beside-a-quota-stop-the-cluster](many-deletions-beside-a-quota-stop-the-cluster.md) | With any quota set, one transaction of many deletions stopped every replica | fixed |
 | [many-leases-on-one-stream-lost-in-long-write](many-leases-on-one-stream-lost-in-long-write.md) | A stream with very many leases lost some in a long write | replaced |
-| [old-leaders-long-write-costs-leases](old-leaders-long-write-costs-leases.md) | A long write of the third release cost leases at upgraded replicas | open in part |
+| [old-leaders-long-write-costs-leases](old-leaders-long-write-costs-leases.md) | A long write of the third release cost leases at upgraded replicas | replaced |
 | [quota-list-shows-half-a-deletion](quota-list-shows-half-a-deletion.md) | `swapline quota list` showed a part of one large deletion | fixed |
 | [read-replica-refuses-behind-a-long-command](read-replica-refuses-behind-a-long-command.md) | A read replica refused reads while its upstream applied a long command | replaced |
 | [reads-stop-behind-queued-long-writes](reads-stop-behind-queued-long-writes.md) | Queued long writes stopped reads on every replica | replaced |
@@ -40,7 +40,7 @@
 | [run-of-long-writes-puts-off-expiries](run-of-long-writes-puts-off-expiries.md) | A run of long writes put every expiry off | fixed |
 | [steps-crowd-out-keepalives](steps-crowd-out-keepalives.md) | On a starved leader, steps took the applier from keep-alives | replaced |
 | [stranger-txn-takes-a-core-for-long](stranger-txn-takes-a-core-for-long.md) | One transaction with no login kept a core busy for over half a minute | fixed |
-| [ordered-stream-waits-during-an-upgrade](ordered-stream-waits-during-an-upgrade.md) | During an upgrade, a stream that keeps its order waits behind a huge expiry | open |
+| [ordered-stream-waits-during-an-upgrade](ordered-stream-waits-during-an-upgrade.md) | During an upgrade, a stream that keeps its order waits behind a huge expiry | replaced |
 | [repeated-deletions-walk-dead-keys](repeated-deletions-walk-dead-keys.md) | A transaction that deleted one large range many times stopped all writes | fixed |
 | [large-deletion-is-not-logged](large-deletion-is-not-logged.md) | A large deletion was not logged if its reply was lost, nor a revocation at a partial replica | fixed |
 | [nested-transactions-cost-leases](nested-transactions-cost-leases.md) | Transactions that nested very many operations cost short leases | fixed |

@@ -13,7 +13,7 @@
 | [huge-revision-memory](huge-revision-memory.md) | Each watcher that replayed a huge revision held a copy | fixed |
 | [idle-calls-use-up-the-memory-for-requests](idle-calls-use-up-the-memory-for-requests.md) | Idle gateway watches cost another client its lease, and idle observers had lists refused | fixed |
 | [idle-watch-with-long-metadata-is-cut](idle-watch-with-long-metadata-is-cut.md) | An idle watch with long metadata counted as stalled | fixed |
-| [large-writes-get-small-ones-refused](large-writes-get-small-ones-refused.md) | A flood of large writes got small ones refused | open in part |
+| [large-writes-get-small-ones-refused](large-writes-get-small-ones-refused.md) | A flood of large writes got small ones refused | fixed |
 | [leaked-watchers-escape-the-budget](leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit | fixed |
 | [lease-key-lists-fill-the-leaders-memory](lease-key-lists-fill-the-leaders-memory.md) | A lease's keys filled the leader's memory | fixed |
 | [lease-lists-escape-the-budget](lease-lists-escape-the-budget.md) | Lists of leases escaped the budget | fixed |

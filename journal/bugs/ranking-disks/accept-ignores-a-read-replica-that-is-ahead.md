@@ -1,6 +1,6 @@
 # `accept` goes on without writes that a read replica has
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#a-recovery-misses-the-writes-of-an-unknown-read-replica).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md).
 
 **Found by** a model-run test of the operator's tools. **Fixed for a read replica that is accepted and running.**
 

@@ -10,7 +10,7 @@
 
 **Fix.** A call does not replace a claim that has more. The exception is a replica of the same name whose disk is empty or of another cluster, as after an operator has changed it.
 
-**Left.** Disks list one read replica for each URL. So the second is [unknown](../../../docs/known-issues.md#a-recovery-misses-the-writes-of-an-unknown-read-replica) if it is silent.
+**Left.** Disks list one read replica for each URL. So the second is [unknown](../../../docs/known-issues.md) if it is silent.
 
 **Cost.** If a read replica's volume is reverted while the voters wait, they must be restarted to forget its claim.
 

@@ -1,6 +1,6 @@
 # Writes return late after two faults at once
 
-**Status:** open in part. See the [known issue](../../../docs/known-issues.md#writes-return-late-after-two-faults-at-once).
+**Status:** open in part. See the [known issue](../../../docs/known-issues.md).
 
 **Found by** [the simulator's seed 65](../../decisions/development/steady-tests.md), and [a model-run test of identity](../../reviews/breaking-identity.md). Both miss the target of 1 s for a failover, and lose nothing. Both are now staged in the simulator.
 

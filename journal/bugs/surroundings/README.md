@@ -23,8 +23,11 @@
 | [systemd-gives-up-restarting](systemd-gives-up-restarting.md) | The systemd unit would give up restarting a replica | fixed |
 | [txn-of-many-puts-gets-a-wrong-reply](txn-of-many-puts-gets-a-wrong-reply.md) | A transaction of 256 or more puts got a wrong reply, or crashed its replica | fixed |
 | [archive-disk-at-a-start](archive-disk-at-a-start.md) | A failed archive disk kept its replica down | fixed |
-| [old-leaders-reply-to-many-puts](old-leaders-reply-to-many-puts.md) | An old leader's reply to 256 puts crashed an upgraded replica | fixed |
+| [old-leaders-reply-to-many-puts](old-leaders-reply-to-many-puts.md) | An old leader's reply to 256 puts crashed an upgraded replica | replaced |
 | [hung-archive-disk](hung-archive-disk.md) | A hung archive disk kept its replica from starting | fixed |
 | [space-in-follow-prefix](space-in-follow-prefix.md) | A space after a comma made a partial replica hold the wrong prefix | fixed |
 | [orders-are-not-logged](orders-are-not-logged.md) | Drains, upgrades, promotions and cuts were not logged with their caller | fixed |
 | [stop-outlasts-30s](stop-outlasts-30s.md) | A stop took over 30 s on a very slow disk | fixed |
+| [a-url-passes-for-a-path](a-url-passes-for-a-path.md) | `--archive s3://bucket/x` wrote to a local folder | fixed |
+| [grpc-and-tcp-rules](grpc-and-tcp-rules.md) | Small departures from the rules of gRPC, TLS, TCP and file systems | fixed |
+| [rollout-takes-a-second-voter-down](rollout-takes-a-second-voter-down.md) | A rollout took a second voter down | fixed |

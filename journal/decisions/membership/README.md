@@ -15,3 +15,6 @@ Which store, history and members a disk belongs to.
 | [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip | current |
 | [changing-voters](changing-voters.md) | An empty entry before a change of voters, and another before it is reported | current |
 | [which-cluster-to-follow](which-cluster-to-follow.md) | The evidence on which a read replica changes cluster | current |
+| [forks-wait-for-an-operator](forks-wait-for-an-operator.md) | A fork waits for an operator | current |
+| [prove-or-wait-for-everyone](prove-or-wait-for-everyone.md) | Prove, or wait for everyone | current |
+| [two-counters](two-counters.md) | Two counters: one proves, and one lasts | current |
