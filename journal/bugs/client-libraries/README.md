@@ -12,7 +12,7 @@
 | [ended-lock-call-ends-the-retrys-wait](ended-lock-call-ends-the-retrys-wait.md) | A Lock call that had ended failed its own retry | replaced |
 | [ended-lock-call-takes-go-mutexs-lock](ended-lock-call-takes-go-mutexs-lock.md) | A Lock call that had ended deleted the key of a later Go Mutex | fixed |
 | [expired-token-ends-go-clients-open-watches](expired-token-ends-go-clients-open-watches.md) | A new watch with an expired token ends the open watches of a Go client with no password | fixed |
-| [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | open |
+| [endpoint-sync-strands-a-client](endpoint-sync-strands-a-client.md) | Endpoint sync left a client with one read replica, and a rolling restart cost its lease | open in part |
 | [sync-keeps-a-cut-off-read-replica](sync-keeps-a-cut-off-read-replica.md) | Endpoint sync kept a client at a read replica that was cut off | fixed |
 | [member-list-refused-at-a-healthy-read-replica](member-list-refused-at-a-healthy-read-replica.md) | MemberList was refused at the last fit read replica | fixed |
 | [node-reads-did-not-fail-over](node-reads-did-not-fail-over.md) | Node's reads failed when one of its three endpoints was cut off | fixed |
@@ -23,7 +23,7 @@
 | [late-lock-call-holds-after-unlock](late-lock-call-holds-after-unlock.md) | A Lock call that had ended took the lock afterwards | fixed from version 5 |
 | [lock-erases-a-leaders-value](lock-erases-a-leaders-value.md) | Lock erased the value of a campaign with the same name and lease | fixed |
 | [node-refusal-livelock](node-refusal-livelock.md) | A Node client with a backlog and a refused watch reconnected for ever | fixed |
-| [node-repeats-a-write-whose-reply-is-dropped](node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped | open |
+| [node-repeats-a-write-whose-reply-is-dropped](node-repeats-a-write-whose-reply-is-dropped.md) | Node repeated a write whose reply was dropped | open in part |
 | [older-go-client-hears-an-event-twice](older-go-client-hears-an-event-twice.md) | Each clean stop had older Go clients hear the last event twice | fixed |
 | [password-change-silences-others-behind-grpc-proxy](password-change-silences-others-behind-grpc-proxy.md) | Behind etcd's grpc-proxy, one user's new password silenced other users' watches | fixed |
 | [retried-campaign-loses-its-key](retried-campaign-loses-its-key.md) | A Campaign call that had ended deleted the key of its retry | fixed from version 5 |

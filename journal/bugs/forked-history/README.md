@@ -23,13 +23,13 @@
 | [restore-goes-by-slow-clocks](restore-goes-by-slow-clocks.md) | A restore went by slow clocks, though one founder had the right time | fixed |
 | [resume-outlasts-its-election](resume-outlasts-its-election.md) | One `swapline resume` covered a second reboot | fixed |
 | [restart-counts-as-a-reboot-at-version-3](restart-counts-as-a-reboot-at-version-3.md) | At cluster version 3, a plain restart counted as a reboot | replaced |
-| [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open |
+| [reverted-first-voter-goes-on-beside-its-peers](reverted-first-voter-goes-on-beside-its-peers.md) | A reverted first voter's history went on although its peers had returned | open in part |
 | [reverted-first-voter-outgrows-its-peers](reverted-first-voter-outgrows-its-peers.md) | A reverted first voter outgrew what its peers remembered | replaced |
 | [reverted-first-voter-serves-alone](reverted-first-voter-serves-alone.md) | A reverted first voter served alone until a peer called | fixed |
 | [reverted-volume-forgets-writes](reverted-volume-forgets-writes.md) | A reverted volume helps a majority to forget a saved write | replaced |
 | [reverts-that-went-unexposed](reverts-that-went-unexposed.md) | Two reverts that went unexposed | fixed |
-| [revisions-repeat-after-a-start-in-the-future](revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future | open |
-| [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open |
+| [revisions-repeat-after-a-start-in-the-future](revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future | open in part |
+| [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open in part |
 | [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
 | [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |
@@ -41,7 +41,7 @@
 | [accepted-loss-stops-later-voters](accepted-loss-stops-later-voters.md) | An accepted loss stopped later voters again | replaced |
 | [reverted-voter-on-the-third-release](reverted-voter-on-the-third-release.md) | A reverted voter that still runs the third release loses a write | replaced |
 | [revert-to-before-an-upgrade](revert-to-before-an-upgrade.md) | Voters that were reverted to before their upgrade served on when shown their loss | fixed |
-| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | open |
+| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | open in part |
 | [inherited-choice-skips-no-revisions](inherited-choice-skips-no-revisions.md) | Voters that heard of a choice at second hand used the lost revisions again | replaced |
 | [original-majority-yields-to-a-revived-log](original-majority-yields-to-a-revived-log.md) | The original majority gave way to one that had revived the end of a log | replaced |
 | [stray-learner-stops-a-sound-majority](stray-learner-stops-a-sound-majority.md) | A reverted first voter's learner stopped a sound majority | replaced |

@@ -32,7 +32,7 @@
 | [unmounted-volumes-found-an-empty-store](unmounted-volumes-found-an-empty-store.md) | Voters whose volumes were not mounted founded an empty store | open in part |
 | [voters-restored-alone-found-a-cluster-each](voters-restored-alone-found-a-cluster-each.md) | Voters that were each restored alone founded a cluster each | fixed |
 | [wiped-deciding-founder-founds-twice](wiped-deciding-founder-founds-twice.md) | A deciding founder that was wiped at once founded twice | fixed |
-| [wiped-founders-found-again](wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data | open |
+| [wiped-founders-found-again](wiped-founders-found-again.md) | An empty cluster went on beside voters that had the data | open in part |
 | [wiped-founders-hear-no-survivor](wiped-founders-hear-no-survivor.md) | Wiped founders that hear no survivor found an empty store | open |
 | [wiped-founders-ignore-a-read-replica](wiped-founders-ignore-a-read-replica.md) | Wiped founders founded an empty store beside a read replica with the data | fixed |
 | [wiped-minority-is-spared-during-an-upgrade](wiped-minority-is-spared-during-an-upgrade.md) | A wiped first voter that founded again during an upgrade was never contested | replaced |

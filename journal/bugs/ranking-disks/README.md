@@ -10,7 +10,7 @@
 | [accept-advises-a-restore-before-all-are-heard](accept-advises-a-restore-before-all-are-heard.md) | Accepted voters advised a restore from one read replica while a newer one was unheard | fixed |
 | [accept-ignores-a-read-replica-of-a-newer-cluster](accept-ignores-a-read-replica-of-a-newer-cluster.md) | `accept` went on from a disk that had missed a restore | fixed |
 | [accept-ignores-a-read-replicas-doubted-disk](accept-ignores-a-read-replicas-doubted-disk.md) | `accept` ignored a disk that a read replica had set aside | fixed |
-| [accept-ignores-a-read-replica-that-is-ahead](accept-ignores-a-read-replica-that-is-ahead.md) | `accept` goes on without writes that a read replica has | open |
+| [accept-ignores-a-read-replica-that-is-ahead](accept-ignores-a-read-replica-that-is-ahead.md) | `accept` goes on without writes that a read replica has | open in part |
 | [accept-misses-a-member-added-later](accept-misses-a-member-added-later.md) | `accept` went on without a running voter that no survivor listed | fixed |
 | [accept-never-hears-a-crashed-read-replica](accept-never-hears-a-crashed-read-replica.md) | Accepted voters never heard a read replica that had crashed | fixed |
 | [accept-picks-a-side-of-a-rollback-in-one-directory](accept-picks-a-side-of-a-rollback-in-one-directory.md) | `accept` picked a side of a rollback within one directory | fixed |

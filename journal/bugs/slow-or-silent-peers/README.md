@@ -28,7 +28,7 @@
 | [priority-returns-the-lead-to-a-blocked-voter](priority-returns-the-lead-to-a-blocked-voter.md) | A priority returned the lead to a voter that got no large packets | fixed |
 | [drain-is-safe-though-the-others-cannot-talk](drain-is-safe-though-the-others-cannot-talk.md) | `drain` called a stop safe though the other voters could not reach each other | fixed |
 | [slow-handshakes-never-end](slow-handshakes-never-end.md) | Peers on a starved machine dialled for ever | fixed |
-| [writes-return-late-after-two-faults](writes-return-late-after-two-faults.md) | Writes return late after two faults at once | open |
+| [writes-return-late-after-two-faults](writes-return-late-after-two-faults.md) | Writes return late after two faults at once | open in part |
 | [blocked-voter-hides-the-next-priority](blocked-voter-hides-the-next-priority.md) | A blocked voter kept the lead from the next priority too | fixed |
 | [blocked-zone-keeps-the-lead](blocked-zone-keeps-the-lead.md) | Two blocked voters of the preferred zone passed the lead back and forth | fixed |
 | [read-replica-keeps-a-blocked-upstream](read-replica-keeps-a-blocked-upstream.md) | A read replica kept an upstream that its larger writes could not reach | fixed |
