@@ -202,3 +202,26 @@ func TestAPartialReplicaShowsAConflictAndAnotherHearsOfIt(t *testing.T) {
 		t.Error("a replica of the chosen history set its disk aside")
 	}
 }
+
+// Promises: fork-6.
+func TestAnElectionOnAStoppedSideCallsForNoSecondChoice(t *testing.T) {
+	s, first, added := regrownStore(t)
+	strays := append(added, first)
+	s.leadSide(first, strays)
+	s.put(first, "shown", "in this epoch")
+	s.Heal()
+	for _, n := range s.Nodes() {
+		s.awaitPage(n, "/readyz", lossShown)
+	}
+	s.Partition(cluster.Reset, strays...)
+	s.resume(s.Node(1))
+	applied := s.metric(added[0], appliedEntries)
+	first.Kill()
+	s.awaitMetric(added[0], appliedEntries, applied+1)
+	s.serveNothing(added...) // and meanwhile their new leader commits whatever it will
+	s.Heal()
+	for _, n := range added {
+		s.awaitLog(n, givenUp)
+	}
+	s.allServe(s.Node(1), s.Node(2))
+}
