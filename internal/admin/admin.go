@@ -38,6 +38,14 @@ func (m Method[Request, Reply]) Call(ctx context.Context, conn grpc.ClientConnIn
 	return reply, err
 }
 
+// Decode returns the request that a message holds.
+func (m Method[Request, Reply]) Decode(message *wrapperspb.BytesValue) (request Request, _ error) {
+	if err := json.Unmarshal(message.Value, &request); err != nil {
+		return request, status.Errorf(codes.InvalidArgument, "swapline: malformed request: %.200s", err)
+	}
+	return request, nil
+}
+
 // Handle returns the server's side of the call, for [Service].
 func (m Method[Request, Reply]) Handle(serve func(context.Context, Request) (Reply, error)) grpc.MethodDesc {
 	handler := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // gRPC's order
@@ -45,9 +53,9 @@ func (m Method[Request, Reply]) Handle(serve func(context.Context, Request) (Rep
 		if err := decode(&asked); err != nil {
 			return nil, err
 		}
-		var request Request
-		if err := json.Unmarshal(asked.Value, &request); err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "swapline: malformed request: %.200s", err)
+		request, err := m.Decode(&asked)
+		if err != nil {
+			return nil, err
 		}
 		reply, err := serve(ctx, request)
 		if err != nil {

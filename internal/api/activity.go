@@ -16,9 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/activity"
-	"github.com/swapline/swapline/internal/admin"
-	"github.com/swapline/swapline/internal/api/v3electionpb"
-	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
@@ -78,7 +75,7 @@ func (w observer) ended(call rpc.Call, outcome *status.Status, took time.Duratio
 		topic, text = activity.Refused, "a call timed out"
 	case code == codes.ResourceExhausted, code == codes.Unavailable && !call.Streaming: // a stream ends so whenever it is moved
 		topic, text = activity.Refused, "refused a call"
-	case took < rpc.SlowCall, call.Streaming, waitsByDesign(call.Method):
+	case took < rpc.SlowCall, call.Streaming, doorOf(call.Stream).waits:
 		return
 	}
 	if !w.log.Allows(topic) {
@@ -91,13 +88,12 @@ func (w observer) ended(call rpc.Call, outcome *status.Status, took time.Duratio
 	w.add(topic, text, call, outcome.Code() == codes.OK, more...)
 }
 
-func waitsByDesign(method string) bool {
-	return method == v3lockpb.Lock_Lock_FullMethodName || method == v3electionpb.Election_Campaign_FullMethodName || method == admin.Top.Path() ||
-		strings.HasPrefix(method, "/"+drainServiceName)
-}
-
-// changed logs a change that was made, or may have been.
-func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, attrs ...slog.Attr) {
+// changed logs a change that was made, or may have been, if the call's row has a topic.
+func (w observer) changed(call *rpc.Stream, err error, attrs ...slog.Attr) {
+	log := doorOf(call).topic
+	if !log.logged {
+		return
+	}
 	text := "made a change"
 	switch err = refusal.AsStatus(err); status.Code(err) {
 	case codes.OK:
@@ -106,14 +102,14 @@ func (w observer) changed(topic activity.Topic, call *rpc.Stream, err error, att
 	default:
 		return
 	}
-	if w.log.Allows(topic) {
-		w.add(topic, text, call.Call(), err == nil, attrs...)
+	if w.log.Allows(log.topic) {
+		w.add(log.topic, text, call.Call(), err == nil, attrs...)
 	}
 }
 
 // ordered logs an operator's order that changes something.
 func (w observer) ordered(call *rpc.Stream, order string, err error) {
-	w.changed(activity.Members, call, err, activity.Clipped("order", order))
+	w.changed(call, err, activity.Clipped("order", order))
 }
 
 func (w observer) changedMember(call *rpc.Stream, change state.MemberChange, err error) {
@@ -121,40 +117,48 @@ func (w observer) changedMember(call *rpc.Stream, change state.MemberChange, err
 	if urls := change.Member.PeerURLs; len(urls) > 0 {
 		attrs = append(attrs, activity.Clipped("urls", strings.Join(urls, ",")))
 	}
-	w.changed(activity.Members, call, err, attrs...)
+	w.changed(call, err, attrs...)
 }
 
-// wrote logs a write if it is of note. It names each field that it shows, so that none can be a secret.
+// wrote logs a write if it is of note.
 func (w observer) wrote(call *rpc.Stream, request, reply proto.Message, err error) {
-	account := func(attrs ...slog.Attr) { w.changed(activity.Accounts, call, err, attrs...) }
-	switch r := request.(type) {
-	case *pb.DeleteRangeRequest, *pb.TxnRequest:
-		w.deleted(call, reply)
-	case *pb.CompactionRequest:
-		w.changed(activity.Maintenance, call, err, slog.Int64("revision", r.Revision))
-	case *pb.AlarmRequest:
-		w.changed(activity.Maintenance, call, err, slog.String("action", r.Action.String()), slog.String("alarm", r.Alarm.String()))
-	case *pb.AuthEnableRequest, *pb.AuthDisableRequest:
-		w.changed(activity.Members, call, err) // where no flood of new users can hide it
-	case *pb.AuthUserAddRequest:
-		account(activity.Clipped("user", r.Name))
-	case *pb.AuthUserDeleteRequest:
-		account(activity.Clipped("user", r.Name))
-	case *pb.AuthUserChangePasswordRequest:
-		account(activity.Clipped("user", r.Name))
-	case *pb.AuthUserGrantRoleRequest:
-		account(activity.Clipped("user", r.User), activity.Clipped("role", r.Role))
-	case *pb.AuthUserRevokeRoleRequest:
-		account(activity.Clipped("user", r.Name), activity.Clipped("role", r.Role))
-	case *pb.AuthRoleAddRequest:
-		account(activity.Clipped("role", r.Name))
-	case *pb.AuthRoleDeleteRequest:
-		account(activity.Clipped("role", r.Role))
-	case *pb.AuthRoleGrantPermissionRequest:
-		account(activity.Clipped("role", r.Name), slog.String("permission", r.Perm.GetPermType().String()), activity.Clipped("key", r.Perm.GetKey()), activity.Clipped("end", r.Perm.GetRangeEnd()))
-	case *pb.AuthRoleRevokePermissionRequest:
-		account(activity.Clipped("role", r.Role), activity.Clipped("key", r.Key), activity.Clipped("end", r.RangeEnd))
+	w.deleted(call, reply)
+	if doorOf(call).topic.logged {
+		w.changed(call, err, describeWrite(request)...)
 	}
+}
+
+// describeWrite names each field that it shows, so that none can be a secret.
+func describeWrite(request proto.Message) []slog.Attr {
+	clipped := activity.Clipped[string]
+	switch r := request.(type) {
+	case *pb.CompactionRequest:
+		return []slog.Attr{slog.Int64("revision", r.Revision)}
+	case *pb.AlarmRequest:
+		return []slog.Attr{slog.String("action", r.Action.String()), slog.String("alarm", r.Alarm.String())}
+	case *pb.AuthUserAddRequest:
+		return []slog.Attr{clipped("user", r.Name)}
+	case *pb.AuthUserDeleteRequest:
+		return []slog.Attr{clipped("user", r.Name)}
+	case *pb.AuthUserChangePasswordRequest:
+		return []slog.Attr{clipped("user", r.Name)}
+	case *pb.AuthUserGrantRoleRequest:
+		return []slog.Attr{clipped("user", r.User), clipped("role", r.Role)}
+	case *pb.AuthUserRevokeRoleRequest:
+		return []slog.Attr{clipped("user", r.Name), clipped("role", r.Role)}
+	case *pb.AuthRoleAddRequest:
+		return []slog.Attr{clipped("role", r.Name)}
+	case *pb.AuthRoleDeleteRequest:
+		return []slog.Attr{clipped("role", r.Role)}
+	case *pb.AuthRoleGrantPermissionRequest:
+		return []slog.Attr{
+			clipped("role", r.Name), slog.String("permission", r.Perm.GetPermType().String()),
+			activity.Clipped("key", r.Perm.GetKey()), activity.Clipped("end", r.Perm.GetRangeEnd()),
+		}
+	case *pb.AuthRoleRevokePermissionRequest:
+		return []slog.Attr{clipped("role", r.Role), activity.Clipped("key", r.Key), activity.Clipped("end", r.RangeEnd)}
+	}
+	return nil
 }
 
 // deleted logs a write that deleted many keys, with the revision at which they went.

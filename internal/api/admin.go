@@ -25,6 +25,4 @@ func (s adminService) register(registrar *rpc.Server) {
 		admin.ReleaseLeases.Handle(s.releaseLeases),
 		admin.HandleExtendedTxn(s.extendedTxn),
 	), s)
-	registrar.Writes(admin.ExtendedTxnPath)
-	registrar.Screen(admin.ExtendedTxnPath, s.limits.ScreenTxn)
 }

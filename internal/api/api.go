@@ -1,14 +1,29 @@
-// Package api serves etcd's v3 gRPC services and HTTP health endpoints on top of
-// one replica. It checks requests, finds their credentials and fills in response
-// headers. Whether a request is answered here, forwarded or refused is the
-// replica's decision, and what it means is the state machine's.
+// Package api serves etcd's v3 gRPC services, Swapline's own calls and the HTTP health endpoints on top of
+// one replica. It checks requests, finds their credentials and fills in response headers. Whether a request is
+// answered here, forwarded or refused is the replica's decision, and what it means is the state machine's.
 //
-// Invariants:
+// # Adding a call
+//
+// A handler that had to remember each check would sooner or later forget one, and let a stranger in. So handlers
+// do not check. Each method has a row in methods.go, door.go applies it, and a method with no row stops the start.
+// A new call needs a handler, its registration in server.register, and a row. The row says, in the terms of row.go:
+//
+//  1. Who may call it. Rights to keys and leases are judged by the state machine, never here.
+//  2. Which rate limit it counts against.
+//  3. Whether it needs the replica's data, and so is refused while that cannot be served.
+//  4. Whether clients send it again after a refusal.
+//  5. Under which topic its changes are logged.
+//
+// A handler should read through [query] and write through [write]. Those bound the request, charge the reply to the
+// memory budget and sign its header. The tests in walk_test.go call every method, and find a row that is too lax.
+//
+// # Invariants
 //
 //  1. Errors are gRPC statuses with etcd's exact messages, which clients match on.
 //  2. A request that reads or changes replicated state is authorised with that
 //     state. Only what concerns this replica alone is authorised here.
 //  3. An idle Watch or LeaseKeepAlive stream costs no goroutine.
+//  4. Reading a call's row costs no look-up and no allocation.
 package api
 
 import (
@@ -94,8 +109,12 @@ func Serve(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
-	s.register(front, opts)
+	s.register(front)
 	drains := newDrainer(s, front, pages)
+	if err := s.installDoors(front, s.methods()); err != nil {
+		front.Shutdown(ctx)
+		return err
+	}
 	if opts.Gateway {
 		s.mountGateway(pages, front, opts.Access)
 	}
@@ -181,17 +200,11 @@ func newServer(opts Options) *server {
 	return s
 }
 
-func (s *server) register(registrar *rpc.Server, opts Options) {
+// register adds the services. Each of their methods needs a row in methods.go.
+func (s *server) register(registrar *rpc.Server) {
 	pb.RegisterKVServer(registrar, kvService{server: s})
-	registrar.Inline(pb.KV_Range_FullMethodName, s.quickRead)
-	registrar.Reads(pb.KV_Range_FullMethodName)
-	s.takeSimpleWrites(registrar)
-	registrar.KeyReads(pb.KV_Range_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.RangeRequest{}) })
-	registrar.KeyReads(pb.KV_Txn_FullMethodName, func(b []byte) bool { return readsOneKey(b, &pb.TxnRequest{}) })
-	registrar.Screen(pb.KV_Txn_FullMethodName, s.limits.ScreenTxn)
 	pb.RegisterWatchServer(registrar, watchService{server: s})
 	pb.RegisterLeaseServer(registrar, leaseService{server: s})
-	registrar.Renewals(pb.Lease_LeaseKeepAlive_FullMethodName)
 	pb.RegisterClusterServer(registrar, clusterService{server: s})
 	pb.RegisterMaintenanceServer(registrar, maintenanceService{server: s})
 	registrar.RegisterService(s.upgradeService(), s)
@@ -199,8 +212,6 @@ func (s *server) register(registrar *rpc.Server, opts Options) {
 	logins := newAuthService(s)
 	adminService{s, logins.gate}.register(registrar)
 	pb.RegisterAuthServer(registrar, logins)
-	registrar.RefuseWith(pb.Auth_Authenticate_FullMethodName, errTooManyLogins)
-	registrar.CountApart(pb.Auth_Authenticate_FullMethodName, token.MostLogins) // each may wait for a hash
 	s.registerLocks(registrar)
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{server: s, lookouts: newLookouts()})
 }
@@ -241,8 +252,9 @@ func writeWith[R response](ctx context.Context, s *server, request proto.Message
 	}
 	call := rpc.StreamOf(ctx)
 	paced := memory.WithClaim(batch.WithPace(ctx, paceOf(call)), call.Claim())
-	reply, err := s.commit(paced, s.credential(ctx), request, commit)
-	if s.observer.wrote(call, request, reply, err); clients.Of(call).ResendsWrites {
+	reply, err := s.commit(paced, doorOf(call).rate, s.credential(ctx), request, commit)
+	s.observer.wrote(call, request, reply, err)
+	if clients.Of(call).ResendsWrites {
 		if state.ReplyWasDropped(err) {
 			return none, errDoNotResend
 		} else if errors.Is(err, rpctypes.ErrGRPCTimeout) {
@@ -255,9 +267,9 @@ func writeWith[R response](ctx context.Context, s *server, request proto.Message
 
 // commit takes a client's write past the guard, and through the log.
 func (s *server) commit(
-	ctx context.Context, c state.Credential, request proto.Message, commit committer,
+	ctx context.Context, rate rate, c state.Credential, request proto.Message, commit committer,
 ) (proto.Message, error) {
-	var ticket guard.Ticket
+	ticket := guard.Ticket{NoRate: rate == noRate}
 	if err := s.guard.Admit(ctx, &ticket, c, request); err != nil {
 		return nil, err
 	}

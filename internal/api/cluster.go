@@ -9,7 +9,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/datadir"
-	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -33,9 +32,6 @@ func (s clusterService) MemberList(ctx context.Context, request *pb.MemberListRe
 }
 
 func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
-	if !validPeerURLs(request.PeerURLs) {
-		return nil, rpctypes.ErrGRPCMemberBadURLs
-	}
 	added := state.Member{
 		ID:       datadir.NewID(),
 		PeerURLs: slices.Sorted(slices.Values(request.PeerURLs)),
@@ -58,9 +54,6 @@ func (s clusterService) MemberRemove(ctx context.Context, request *pb.MemberRemo
 }
 
 func (s clusterService) MemberUpdate(ctx context.Context, request *pb.MemberUpdateRequest) (*pb.MemberUpdateResponse, error) {
-	if !validPeerURLs(request.PeerURLs) {
-		return nil, rpctypes.ErrGRPCMemberBadURLs
-	}
 	updated := state.Member{PeerURLs: request.PeerURLs}
 	members, err := s.change(ctx, state.MemberChange{Kind: state.MemberUpdate, ID: request.ID, Member: updated})
 	if err != nil {
@@ -78,23 +71,22 @@ func (s clusterService) MemberPromote(ctx context.Context, request *pb.MemberPro
 }
 
 func (s clusterService) change(ctx context.Context, change state.MemberChange) ([]*pb.Member, error) {
-	// The log has the last word. But the leader vets a change before that, and a stranger must learn nothing from its refusals.
-	credential := s.credential(ctx)
-	if err := s.reads.MayChangeMembers(ctx, credential); err != nil {
-		return nil, refusal.AsStatus(err)
-	}
-	members, err := s.replica.Members().Change(ctx, credential, change)
+	members, err := s.replica.Members().Change(ctx, s.credential(ctx), change)
 	s.observer.changedMember(rpc.StreamOf(ctx), change, err)
 	return wireMembers(members), err
 }
 
-func validPeerURLs(urls []string) bool {
+func checkPeerURLs[R interface{ GetPeerURLs() []string }](request R) error {
+	urls := request.GetPeerURLs()
+	if len(urls) == 0 {
+		return rpctypes.ErrGRPCMemberBadURLs
+	}
 	for _, text := range urls {
 		if u, err := peer.ParseURL(text); err != nil || u.Path != "" {
-			return false
+			return rpctypes.ErrGRPCMemberBadURLs
 		}
 	}
-	return len(urls) > 0
+	return nil
 }
 
 func wireMembers(members []state.Member) []*pb.Member {

@@ -104,7 +104,8 @@ func TestTheForecastEndOfALeaseIsNotBelowItsReplicasRevision(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	waittest.Until(t, "a write", func() bool {
-		_, err := voter.commit(ctx, state.Server, &pb.PutRequest{Key: []byte("k")}, voter.replica.Requests().Commit)
+		put := &pb.PutRequest{Key: []byte("k")}
+		_, err := voter.commit(ctx, writeRate, state.Server, put, voter.replica.Requests().Commit)
 		return err == nil && voter.reads.Revision() > 1
 	})
 	shown := voter.reads.Revision()

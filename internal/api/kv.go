@@ -17,16 +17,19 @@ type kvService struct {
 	*server
 }
 
+// answerHealthReadHere refuses a health check unless this replica is healthy, and otherwise keeps it from peers.
+func (s *server) answerHealthReadHere(_ context.Context, request *pb.RangeRequest) error {
+	if !isHealthCheck(request) {
+		return nil
+	}
+	if err := s.replica.Self().Healthy(read.Linearizable); err != nil {
+		return err
+	}
+	request.Serializable = true // the file has just been found current
+	return nil
+}
+
 func (s kvService) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
-	if isHealthCheck(request) {
-		if err := s.replica.Self().Healthy(read.Linearizable); err != nil {
-			return nil, err
-		}
-		request.Serializable = true // the file has just been found current
-	}
-	if err := s.guard.Read(ctx, s.credential(ctx), request); err != nil {
-		return nil, err
-	}
 	if len(request.RangeEnd) > 0 && state.InKeyOrder(request) {
 		if err := s.limits.Validate(request); err != nil {
 			return nil, err
@@ -44,17 +47,19 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 	return write[*pb.DeleteRangeResponse](ctx, s.server, request)
 }
 
+// precheckTxn treats a transaction that only reads like a Range: it does not wait for a doubtful token.
+func (s *server) precheckTxn(ctx context.Context, request *pb.TxnRequest) error {
+	if !state.ReadOnly(request) {
+		return nil
+	}
+	if err := s.awaitToken(ctx, 0); err != nil {
+		return repeatable(rpc.StreamOf(ctx), err)
+	}
+	return s.limits.Validate(request)
+}
+
 func (s kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if state.ReadOnly(request) {
-		if err := s.awaitToken(ctx, 0); err != nil {
-			return nil, repeatable(rpc.StreamOf(ctx), err)
-		}
-		if err := s.limits.Validate(request); err != nil {
-			return nil, err
-		}
-		if err := s.guard.Read(ctx, s.credential(ctx), request); err != nil {
-			return nil, err
-		}
 		reply, err := queryKeys[*pb.TxnResponse](ctx, s.server, request, consistencyOf(state.Serializable(request)))
 		return reply, repeatable(rpc.StreamOf(ctx), err)
 	}

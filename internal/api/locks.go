@@ -130,6 +130,11 @@ func (s lockService) Resign(ctx context.Context, request *v3electionpb.ResignReq
 	return &v3electionpb.ResignResponse{Header: done.GetHeader()}, err
 }
 
+// leaderRead returns the Range that a call of Leader makes.
+func leaderRead(request proto.Message) proto.Message {
+	return contenders(request.(*v3electionpb.LeaderRequest).Name, pb.RangeRequest_ASCEND)
+}
+
 func (s lockService) Leader(ctx context.Context, request *v3electionpb.LeaderRequest) (*v3electionpb.LeaderResponse, error) {
 	oldest, err := s.kv.Range(ctx, contenders(request.Name, pb.RangeRequest_ASCEND))
 	if err != nil {
@@ -145,7 +150,7 @@ func (s lockService) Leader(ctx context.Context, request *v3electionpb.LeaderReq
 func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3electionpb.Election_ObserveServer) error {
 	ctx, all := stream.Context(), contenders(request.Name, pb.RangeRequest_ASCEND)
 	return s.hold(ctx, request, func() error {
-		if err := s.guard.Read(ctx, s.credential(ctx), all); err != nil {
+		if err := s.countRead(ctx, all); err != nil {
 			return err
 		}
 		var sent int64 // the revision of the last value

@@ -22,11 +22,6 @@ type maintenanceService struct {
 	*server
 }
 
-// authorizeRoot guards a call that concerns this replica alone.
-func (s *server) authorizeRoot(ctx context.Context) error {
-	return refusal.AsStatus(s.reads.MayAdminister(ctx, s.credential(ctx)))
-}
-
 func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.Action == pb.AlarmRequest_GET {
 		return query[*pb.AlarmResponse](ctx, s.server, request, read.Linearizable)
@@ -34,10 +29,7 @@ func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest)
 	return write[*pb.AlarmResponse](ctx, s.server, request)
 }
 
-func (s maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	if err := s.reads.MayObserve(ctx, s.credential(ctx)); err != nil {
-		return nil, refusal.AsStatus(err)
-	}
+func (s maintenanceService) Status(_ context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
 	alarms, err := s.localAlarms()
 	if err != nil {
 		return nil, err
@@ -72,9 +64,6 @@ func (s maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReques
 
 // hashLocal hashes this replica's file, however far behind it is. Its caller is judged at the present.
 func hashLocal[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
-	if err := s.authorizeRoot(ctx); err != nil {
-		return none, err
-	}
 	if s.replica.Self().Partial() {
 		return none, refusal.ErrPartial
 	}
@@ -83,31 +72,24 @@ func hashLocal[R response](ctx context.Context, s *server, request proto.Message
 }
 
 func (s maintenanceService) Defragment(ctx context.Context, _ *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
-	if err := s.authorizeRoot(ctx); err != nil {
-		return nil, err
-	}
 	err := s.replica.File().Defragment(ctx, s.credential(ctx))
-	if s.observer.changed(activity.Maintenance, rpc.StreamOf(ctx), err); err != nil {
+	s.observer.changed(rpc.StreamOf(ctx), err)
+	if err != nil {
 		return nil, err
 	}
 	return &pb.DefragmentResponse{Header: s.header(0)}, nil
 }
 
 func (s maintenanceService) MoveLeader(ctx context.Context, request *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
-	if err := s.authorizeRoot(ctx); err != nil {
-		return nil, err
-	}
 	err := s.replica.Members().MoveLeader(ctx, request.TargetID)
-	if s.observer.changed(activity.Members, rpc.StreamOf(ctx), err, activity.HexID("member", request.TargetID)); err != nil {
+	s.observer.changed(rpc.StreamOf(ctx), err, activity.HexID("member", request.TargetID))
+	if err != nil {
 		return nil, err
 	}
 	return &pb.MoveLeaderResponse{Header: s.header(0)}, nil
 }
 
-func (s maintenanceService) Downgrade(ctx context.Context, _ *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
-	if err := s.authorizeRoot(ctx); err != nil {
-		return nil, err
-	}
+func (s maintenanceService) Downgrade(context.Context, *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "swapline: there is no older etcd format to downgrade to")
 }
 
@@ -117,9 +99,6 @@ const backupBytes = 2 << 20
 // Snapshot streams a backup. The checkpoint bounds its own pin if the client stops reading.
 func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	ctx := stream.Context()
-	if err := s.authorizeRoot(ctx); err != nil {
-		return err
-	}
 	account := rpc.StreamOf(ctx).Account()
 	if !account.Try(backupBytes) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
@@ -131,7 +110,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	}
 	defer checkpoint.Release()
 	// The replica may have caught up meanwhile, to a state that refuses this caller.
-	if err := s.authorizeRoot(ctx); err != nil {
+	if err := authorizeAgain(ctx); err != nil {
 		return err
 	}
 	return s.streams.serve(ctx, func() error {

@@ -3,19 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/swapline/swapline/internal/api/clients"
-	"github.com/swapline/swapline/internal/api/v3electionpb"
-	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
-	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -43,66 +38,6 @@ func tokenOf(call *rpc.Stream) string {
 	return cmp.Or(call.Metadata(rpctypes.TokenFieldNameGRPC), call.Metadata(rpctypes.TokenFieldNameSwagger))
 }
 
-// check refuses a call before it is read.
-func (s *server) check(call *rpc.Stream) error {
-	if clients.Of(call).ShunsFailingEndpoints {
-		s.replica.Shutdown().NoteShunningClient()
-	}
-	verdict := s.replica.Verdict()
-	unled := verdict.ForCall(health.AfterLogin) == health.Redirect
-	if unled && verdict.Reason == health.Partitioned && cameToSpare(call) { // whoever named this replica could not know
-		if call.Method() != pb.KV_Range_FullMethodName || !s.reads.CaughtUp() { // it may be serializable
-			return call.GiveBack()
-		}
-	}
-	sentAway := unled && followsLogin(call)
-	if sentAway {
-		call.SendAway(nextAttempt(call), func() bool { return s.replica.Verdict().ForCall(health.AfterLogin) == health.Redirect })
-	}
-	if verdict.ForCall(health.Data) == health.Redirect && needsState(call) { // a peer's answer would only be the other side's
-		return refusal.ErrDisputed
-	}
-	if s.replica.Self().Outdated() && needsState(call) && !waitsForStart(call) {
-		return refusal.ErrOutdated
-	}
-	if err := s.replica.Migration().Refusal(); err != nil && needsState(call) {
-		return err
-	}
-	if sentAway {
-		return cmp.Or(checkLeader(verdict, call), read.ErrBehind)
-	}
-	if s.tokens.Unsure(tokenOf(call)) && !waitsForStart(call) && !mayWriteKeys(call) {
-		if isSentOnce(call) {
-			return repeatable(call, read.ErrBehind)
-		}
-		return read.ErrBehind
-	}
-	return checkLeader(verdict, call)
-}
-
-// mayWriteKeys picks the calls that etcd's Go client does not send again once they are refused. Their handlers call awaitToken.
-func mayWriteKeys(call *rpc.Stream) bool {
-	switch call.Method() {
-	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName:
-		return true
-	}
-	return false
-}
-
-// isSentOnce picks the services with other such calls that programs make. A login has its own retries.
-func isSentOnce(call *rpc.Stream) bool {
-	switch serviceOf(call) {
-	case pb.Auth_ServiceDesc.ServiceName, v3lockpb.Lock_ServiceDesc.ServiceName, v3electionpb.Election_ServiceDesc.ServiceName:
-		return call.Method() != pb.Auth_Authenticate_FullMethodName
-	}
-	return false
-}
-
-func serviceOf(call *rpc.Stream) string {
-	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method(), "/"), "/")
-	return service
-}
-
 // awaitToken comes before the token is used, so that waiting revives none.
 func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
 	for began := time.Now(); s.tokens.Unsure(tokenOf(rpc.StreamOf(ctx))); {
@@ -111,15 +46,6 @@ func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
 		}
 	}
 	return nil
-}
-
-// needsState leaves out the services with which an operator looks into a dispute, and settles it.
-func needsState(call *rpc.Stream) bool {
-	switch serviceOf(call) {
-	case pb.Cluster_ServiceDesc.ServiceName, pb.Maintenance_ServiceDesc.ServiceName, grpc_health_v1.Health_ServiceDesc.ServiceName, upgradeServiceName, drainServiceName, migrationServiceName:
-		return false
-	}
-	return true
 }
 
 // nextAttempt is a time shortly before the client opens a refused stream again.

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/api/clients"
@@ -14,28 +13,21 @@ import (
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
-// takeSimpleWrites has simple writes join their batch without a goroutine, and without being decoded.
-// Any other, an invalid one too, goes to the method's usual handler.
-func (s *server) takeSimpleWrites(registrar *rpc.Server) {
-	for method, simple := range map[string]func(state.Credential, []byte) state.Command{
-		pb.KV_Put_FullMethodName:         state.SimplePut,
-		pb.KV_DeleteRange_FullMethodName: state.SimpleDeletion,
-		pb.KV_Txn_FullMethodName:         state.SimpleTxn,
-	} {
-		registrar.Writes(method)
-		registrar.InlineCalls(method, func(call *rpc.Stream, encoded []byte) bool {
-			if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() || !s.limits.AdmitSimple(len(encoded)) {
-				return false
-			}
-			c := s.credentialOf(call)
-			c.Token, _ = auth.Hide(c.Token) // which spares the leader a copy
-			command := simple(c, encoded)
-			if command == nil || clients.Of(call).ResendsWrites {
-				return false
-			}
-			w := &writeCall{server: s, call: call, command: command}
-			return s.guard.Start(&w.ticket, c, command, w)
-		})
+// quickWrite returns a handler that has simple writes join their batch without a goroutine, and without being
+// decoded. encode returns nil for any other, an invalid one too, and that goes to the method's usual handler.
+func (s *server) quickWrite(encode func(state.Credential, []byte) state.Command) rpc.InlineHandler {
+	return func(call *rpc.Stream, encoded []byte) bool {
+		if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() || !s.limits.AdmitSimple(len(encoded)) {
+			return false
+		}
+		c := s.credentialOf(call)
+		c.Token, _ = auth.Hide(c.Token) // which spares the leader a copy
+		command := encode(c, encoded)
+		if command == nil || clients.Of(call).ResendsWrites {
+			return false
+		}
+		w := &writeCall{server: s, call: call, command: command}
+		return s.guard.Start(&w.ticket, c, command, w)
 	}
 }
 

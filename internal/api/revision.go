@@ -14,10 +14,7 @@ import (
 func (s adminService) revisionAt(ctx context.Context, moment admin.Moment) (found admin.RevisionSample, err error) {
 	when := moment.Time
 	if when.IsZero() {
-		when = time.Now().Add(-moment.Ago)
-	}
-	if err := s.replica.Reads().MayObserve(ctx, s.credentialOf(rpc.StreamOf(ctx))); err != nil {
-		return found, err
+		when = time.Now().Add(-rpc.StreamOf(ctx).Age() - moment.Ago) // the check of its caller may have taken a while
 	}
 	if when.After(time.Now()) {
 		return found, status.Error(codes.OutOfRange, "swapline: that time is still to come")

@@ -46,13 +46,7 @@ func (s *server) list(ctx context.Context, request *pb.RangeRequest, diverted *r
 
 // RangeStream sends each piece as a chunk. Only the last has the header, the count and the more flag.
 func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
-	if err := state.ValidateStream(request); err != nil {
-		return err
-	}
 	ctx := stream.Context()
-	if err := s.guard.Read(ctx, s.credential(ctx), request); err != nil {
-		return err
-	}
 	call := rpc.StreamOf(ctx)
 	return s.streams.serve(ctx, func() error {
 		s.streams.spare(call)

@@ -25,9 +25,6 @@ const maxSamples = 4
 var errTooManySamples = status.Errorf(codes.ResourceExhausted, "swapline: %d others are running top on this replica", maxSamples)
 
 func (s adminService) listEndpoints(ctx context.Context, _ admin.None) (urls []string, _ error) {
-	if err := s.authorizeRoot(ctx); err != nil {
-		return nil, err
-	}
 	cards, err := s.replica.Census().All(ctx)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -53,9 +50,6 @@ func newSampler(s *server, front *rpc.Server) *sampler {
 }
 
 func (s *sampler) top(ctx context.Context, request admin.TopRequest) (reply admin.TopReply, _ error) {
-	if err := s.authorizeRoot(ctx); err != nil {
-		return reply, err
-	}
 	if err := request.Validate(); err != nil {
 		return reply, status.Error(codes.InvalidArgument, "swapline: "+err.Error())
 	}
@@ -71,7 +65,7 @@ func (s *sampler) top(ctx context.Context, request admin.TopRequest) (reply admi
 	if err := s.replica.Watches().Census(ctx, taken.countWatches); err != nil {
 		return reply, refusal.AsStatus(err)
 	}
-	if err := s.authorizeRoot(ctx); err != nil { // the caller may have lost the role meanwhile
+	if err := authorizeAgain(ctx); err != nil { // the caller may have lost the role meanwhile
 		return reply, err
 	}
 	for m := range reply.Total {

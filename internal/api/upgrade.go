@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
@@ -34,7 +33,7 @@ func (s *server) steering(step func(context.Context, state.Credential) (compat.V
 			return nil, err
 		}
 		version, err := step(ctx, s.credentialOf(rpc.StreamOf(ctx)))
-		s.observer.changed(activity.Members, rpc.StreamOf(ctx), err)
+		s.observer.changed(rpc.StreamOf(ctx), err)
 		return wrapperspb.UInt32(uint32(version)), err
 	}
 }

@@ -18,6 +18,7 @@ import (
 type method struct {
 	name    string // "/package.Service/Method"
 	service any
+	door    Door // may be nil
 	unary   grpc.MethodHandler
 	inline  InlineHandler
 	// copies is set if inline only copies a request, and its calls keep their class.

@@ -119,6 +119,9 @@ func (s *Stream) decode(input []byte, value any) error {
 	if err := proto.Unmarshal(payload, message); err != nil {
 		return status.Errorf(codes.Internal, "rpc: cannot decode the request: %v", err)
 	}
+	if door := s.method.door; door != nil {
+		return door.Admit(s, message)
+	}
 	return nil
 }
 

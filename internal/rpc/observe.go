@@ -14,7 +14,7 @@ const headBytes = 127
 type Call struct {
 	Method string // "/package.Service/Method"
 	Client net.Addr
-	// Only the Metadata and TLS of Stream may be used.
+	// Only the Door, Metadata and TLS of Stream may be used.
 	Stream *Stream
 	// Head is the start of a unary call's request, encoded. One that an InlineHandler took may have none.
 	Head      []byte

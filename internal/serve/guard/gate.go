@@ -31,6 +31,9 @@ type Waiter interface {
 
 // A Ticket is one write's or list's way through a Guard. Its zero value is ready for use.
 type Ticket struct {
+	// NoRate has [Guard.Admit] count the write against no rate limit.
+	NoRate bool
+
 	share  *share // nil unless it is under way, and has a user
 	units  int
 	ahead  int       // its user's units under way when it went on

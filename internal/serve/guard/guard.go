@@ -194,8 +194,10 @@ func (g *Guard) Admit(ctx context.Context, t *Ticket, c state.Credential, req pr
 			return err
 		}
 	}
-	if err := g.charge(found, req, writes); err != nil {
-		return err
+	if !t.NoRate {
+		if err := g.charge(found, req, writes); err != nil {
+			return err
+		}
 	}
 	w := blockedWaiter{ctx, make(chan error, 1)}
 	g.gate.enter(t, found.user, c, proto.Size(req), w)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -80,18 +79,9 @@ func (m *meters) limiting(found []quota.Fit[quota.Rate], req proto.Message, kind
 	return slices.CompactFunc(found, func(a, b quota.Fit[quota.Rate]) bool { return bytes.Equal(a.Prefix, b.Prefix) })
 }
 
-// metered leaves out what an operator may need in order to deal with a flood.
-func metered(req proto.Message) bool {
-	switch req.(type) {
-	case *pb.RangeRequest, *pb.PutRequest, *pb.DeleteRangeRequest, *pb.TxnRequest, *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest:
-		return true
-	}
-	return false
-}
-
 // charge counts a request against all of its limits, or refuses it and counts it against none.
 func (m *meters) charge(by finding, req proto.Message, kind access) error {
-	if m == nil || !metered(req) {
+	if m == nil {
 		return nil
 	}
 	var room [4]quota.Fit[quota.Rate]
