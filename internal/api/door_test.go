@@ -35,7 +35,8 @@ func TestAMethodStartsOnlyWithASoundRow(t *testing.T) {
 
 func exampleService() *grpc.ServiceDesc {
 	const example admin.Method[admin.None, admin.None] = "Example"
-	return admin.Service(example.Handle(func(_ context.Context, none admin.None) (admin.None, error) { return none, nil }))
+	serve := func(context.Context, admin.None) (admin.None, error) { return admin.None{}, nil }
+	return admin.Service(example.Handle(serve))
 }
 
 func serverWith(t *testing.T, service *grpc.ServiceDesc) *rpc.Server {

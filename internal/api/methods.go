@@ -101,8 +101,12 @@ func (s *server) methods() map[string]row {
 		"Admin/ExtendedTxn": {byState, writeRate, needsState, resent, unlogged, &extras{
 			screen: s.limits.ScreenTxn, neverReset: true,
 		}},
-		"Admin/RevisionAt":    {anyUser, noRate, needsState, resent, unlogged, wellFormed(admin.RevisionAt)},
-		"Admin/ListEndpoints": {root, noRate, needsState, resent, unlogged, wellFormed(admin.ListEndpoints)},
+		"Admin/RevisionAt": {anyUser, noRate, needsState, resent, unlogged, &extras{
+			precheck: validJSON(admin.RevisionAt, nil),
+		}},
+		"Admin/ListEndpoints": {root, noRate, needsState, resent, unlogged, &extras{
+			precheck: validJSON(admin.ListEndpoints, nil),
+		}},
 		"Admin/Top": {root, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.Top, nil), waits: true,
 		}},
@@ -113,7 +117,9 @@ func (s *server) methods() map[string]row {
 		"Admin/HoldLeases": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
 			precheck: validJSON(admin.HoldLeases, checkHold),
 		}},
-		"Admin/ReleaseLeases": {rootForCommand, noRate, needsState, resent, logAccounts, wellFormed(admin.ReleaseLeases)},
+		"Admin/ReleaseLeases": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
+			precheck: validJSON(admin.ReleaseLeases, nil),
+		}},
 		// An order may bring its own password, for a cluster with no leader: see adminService.mayOrder.
 		"Admin/Region":      {byHandler, noRate, needsState, resent, logMembers, nil},
 		"Admin/ForceRegion": {byHandler, noRate, needsState, resent, logMembers, nil},

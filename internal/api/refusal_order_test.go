@@ -62,7 +62,8 @@ func TestEachMethodCountsAgainstItsOwnRate(t *testing.T) {
 	must(admin.ChangeQuota.Call(h.ctx, root.ActiveConnection(), quota.Change{Rate: rate}))
 	for _, w := range ways {
 		said := h.walk(w, token)
-		countedRead, countedWrite := strings.Contains(said, "0 reads a second"), strings.Contains(said, "0 writes a second")
+		countedRead := strings.Contains(said, "0 reads a second")
+		countedWrite := strings.Contains(said, "0 writes a second")
 		if countedRead != slices.Contains(reads, w.name()) || countedWrite != slices.Contains(writes, w.name()) {
 			t.Errorf("%v told a user who may do nothing %.200q", w, said)
 		}

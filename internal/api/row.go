@@ -153,8 +153,3 @@ func validJSON[Request, Reply any](method admin.Method[Request, Reply], check fu
 		return check(request)
 	})
 }
-
-// wellFormed refuses malformed JSON before it looks at the caller, as any other malformed request is.
-func wellFormed[Request, Reply any](method admin.Method[Request, Reply]) *extras {
-	return &extras{precheck: validJSON(method, nil)}
-}

@@ -20,7 +20,8 @@ func TestAHandlersRequestKeepsNoOperationOnceItIsEncoded(t *testing.T) {
 	waittest.Until(t, "the newest version", func() bool { return voter.replica.Version() == compat.Newest })
 	request := &pb.TxnRequest{Success: []*pb.RequestOp{putOp(&pb.PutRequest{Key: []byte("k")})}}
 	operation := weak.Make(request.Success[0])
-	if _, err := voter.commit(t.Context(), writeRate, state.Server, request, voter.replica.Requests().Commit); err != nil {
+	_, err := voter.commit(t.Context(), writeRate, state.Server, request, voter.replica.Requests().Commit)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if runtime.GC(); operation.Value() != nil {
