@@ -48,8 +48,7 @@ func (o operator) revertWithMemory() {
 	if o.watchFor(time.Second, saved, o.machines...) {
 		o.must(errors.New("a replica answers, though no operator has chosen a history"))
 	}
-	o.choose(pick(o.random, rest), saved)
-	o.read(saved, o.machines...)
+	o.choose(pick(o.random, rest), saved, o.machines...)
 	o.requireAbsent(lost, keeper)
 	if !keeper.disk.holds(lost.value()) {
 		o.must(fmt.Errorf("%s has deleted writes that the other voters lost", keeper.name))
@@ -78,13 +77,16 @@ func (o operator) awaitConflict(machines ...*machine) {
 	}
 }
 
-// choose runs `swapline resume` at a voter until that answers, with a write of its own history.
-func (o operator) choose(m *machine, saved marker) {
-	o.await(m, "go on after a resume", func(ctx context.Context) error {
-		if m.asksForResume() {
-			m.note("runs resume")
-			_ = datadir.Resume(ctx, m.DataDir()) // the read shows whether it has worked
-		}
-		return o.tryRead(ctx, m, saved)
-	})
+// choose requires machines to answer with a write of one voter's history. It runs `swapline resume` at that
+// voter whenever it asks, since a history that nobody had shown at the last choice stops the store again.
+func (o operator) choose(voter *machine, saved marker, machines ...*machine) {
+	for _, m := range machines {
+		o.await(m, "go on after a resume", func(ctx context.Context) error {
+			if voter.asksForResume() {
+				voter.note("runs resume")
+				_ = datadir.Resume(ctx, voter.DataDir()) // the read shows whether it has worked
+			}
+			return o.tryRead(ctx, m, saved)
+		})
+	}
 }

@@ -166,7 +166,8 @@ func (s scene) revertMachine() {
 }
 
 // revertFirstVoter grows a cluster from one voter. Out of the others' reach, that one then goes back to when it was
-// alone, and may be given new members. When it gets its right volume back, the false history must stop nobody.
+// alone, and may be given new members. When it gets its right volume back, the false history
+// stops the store only if such members have it, and then only until an operator chooses.
 func (o operator) revertFirstVoter() {
 	path, _ := o.backUp()
 	voters := o.shuffled(o.voters())
@@ -202,8 +203,11 @@ func (o operator) revertFirstVoter() {
 	o.useUsualSettings()
 	o.start(first)
 	o.watchFor(foundingTime, saved, o.machines...)
-	o.read(saved, sound...)
-	o.cutPower(strays...)
+	if len(strays) > 0 {
+		o.choose(sound[0], saved, sound...)
+		o.cutPower(strays...)
+		o.choose(sound[0], saved, o.machines...)
+	}
 	o.read(saved, o.machines...)
 	o.awaitProven(first)
 }

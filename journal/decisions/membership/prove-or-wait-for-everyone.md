@@ -50,7 +50,7 @@ The fault tests needed an operator for that case, who resumes only if every abse
 
 ## Tests
 
-`TestTwoRevertedVotersOfFiveLoseNoWrite`, `TestRevertedVoterBesideAnUnmountedVolumeLosesNoWrite` and `TestUpgradedVotersElectNoRevertedVoterOfRelease5` use real processes.
+`TestTwoRevertedVotersOfFiveLoseNoWrite`, `TestRevertedVoterBesideAnUnmountedVolumeLosesNoWrite` and `TestUpgradedVotersElectNoRevertedVoterOfRelease5` use real processes. Each gave a stale read with the old rules planted again.
 The simulator's `revert-several` finds each old rule, planted again, in its first seed: `four-of-five-suffice` and `empty-disk-ends-the-wait`.
 
 An older planted bug, `unproven-voter-helps-any-leader`, went unfound in 60 seeds. It removed one of two checks, and the other still held the voter back. It now removes both.
