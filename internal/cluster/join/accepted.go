@@ -98,21 +98,21 @@ func (s NodeStatus) ambiguity() string {
 func requireClaimsMet(best NodeStatus, claims []Claim) error {
 	var ahead *Claim
 	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(claims), Claim.compare)) {
-		switch is := epoch.Rank(best.history(), c.history()); {
+		switch rank := c.rankAgainst(best.disk(), c.kinship); {
 		case c.inheritedBy(best.Origin, best.history()):
 		case c.precedes(best.Origin, best.history()):
 			return notYetf("the cluster of %q was restored or accepted from cluster %x, and %s has later entries of that one, at %s: "+
 				"to keep only the founder's data, accept the founders again with --give-up %s, or --give-up-read-replicas; "+
 				"if the earlier cluster is the one that went on, %s", best.Name, c.Cluster, c.who(), c.reach(), c.URL, c.howToKeep())
-		case c.otherThan(best.Origin): // terms and indexes say nothing across clusters
+		case rank == rollcall.OtherCluster:
 			return notYetf("%s has the data of cluster %x at %s, and %q that of cluster %x at revision %d, as when one has missed a restore: "+
 				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)
-		case is == epoch.Forked || c.kinship == Forked:
+		case rank == rollcall.Parted:
 			return notYetf("%s is at %s, and a rollback has parted its history from that of %q at revision %d: "+
 				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.reach(), best.Name, best.Revision, c.howToKeep(), dropClaim)
-		case c.kinship == Forgotten:
+		case rank == rollcall.Unproven:
 			return notYetf("%s is at %s, and %q %s: accept the founders again with --give-up %s", c.who(), c.reach(), best.Name, compactedPast, c.URL)
-		case is == epoch.Equal || is == epoch.Behind:
+		case rank == rollcall.Covered:
 		case ahead == nil:
 			ahead = &c
 		case !ahead.covers(c):

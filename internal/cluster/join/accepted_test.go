@@ -9,10 +9,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
@@ -73,39 +71,30 @@ func expectRanking(t *testing.T, longer, shorter *starter, want string) {
 
 // Promises: fork-3.
 func TestAcceptedDisksThatForkedBeforeACompactionAreNotRankedByLength(t *testing.T) {
-	compaction, err := state.Internal(&pb.CompactionRequest{Revision: 280})
-	storetest.Must(t, err)
-	longer := acceptedWith(t, 2100, map[uint64]state.Command{300: compaction}) // compacted digests go every 2,048 entries
+	longer := acceptedWith(t, 2100, compactedAt280(t))
 	expectRanking(t, longer, acceptedAt(t, 20, 0), "is compacted past")
 	expectRanking(t, longer, acceptedAt(t, 290, 10), "<nil>")
 }
 
 // Promises: fork-3.
 func TestADiskWithNoMilestoneThatForkedBeforeACompactionIsNotRankedByLength(t *testing.T) {
-	compaction, err := state.Internal(&pb.CompactionRequest{Revision: 280})
-	storetest.Must(t, err)
-	longer := acceptedWith(t, 2100, map[uint64]state.Command{300: compaction})
+	longer := acceptedWith(t, 2100, compactedAt280(t))
 	shorter, err := acceptedAt(t, 20, 0).nodeStatus()
 	storetest.Must(t, err)
-	shorter.Milestone = state.Milestone{} // as from the fourth release
+	shorter.Milestone = state.Milestone{} // as from a file that cannot be read
 	longer.compare([]answer{{NodeStatus: shorter}})
 	best, err := longer.nodeStatus()
 	storetest.Must(t, err)
-	var fault error
-	if _, err := choose([]NodeStatus{shorter, best}); err == nil {
-		fault = errors.New("a disk is chosen, though each has a write that the other lacks")
+	if _, err := choose([]NodeStatus{shorter, best}); !strings.Contains(fmt.Sprint(err), "is compacted past") {
+		t.Errorf("each disk has a write that the other lacks, and the verdict is %v", err)
 	}
-	knownbug.Fails(t, fault)
 }
 
 // A file keeps no digests of a long run of entries that made no revision.
 //
 // Promises: fork-3.
 func TestAcceptedDisksThatForkedBeforeAnIdleTimeAreNotRankedByLength(t *testing.T) {
-	idle := map[uint64]state.Command{}
-	for index := uint64(200); index < 450; index++ {
-		idle[index] = nil
-	}
+	idle := idleFrom200To450()
 	longer := acceptedWith(t, 600, idle)
 	expectRanking(t, longer, acceptedWith(t, 300, nil), "may each have")
 	expectRanking(t, longer, acceptedWith(t, 300, idle), "<nil>")

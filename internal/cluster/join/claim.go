@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -42,9 +43,11 @@ type Claim struct {
 	Owner state.Member `json:",omitzero"`
 	// Listing is there only in the answer to a request for it.
 	Listing listing `json:",omitzero"`
+	// GivenUp is set by a founder that has heard the claim, if its operator has given that replica up.
+	GivenUp bool `json:",omitempty"`
 
 	// kinship is what the file of the founder that heard the claim shows.
-	kinship Kinship
+	kinship rollcall.Kinship
 }
 
 // A listing has the replicas that a storage file knows of.
@@ -67,9 +70,21 @@ func (c Claim) compare(other Claim) int {
 	return cmp.Or(cmp.Compare(c.Last.Term, other.Last.Term), cmp.Compare(c.Last.Index, other.Last.Index), cmp.Compare(c.Replica, other.Replica))
 }
 
+// rankAgainst says whether a disk can stand for the claim's. A claim that names no cluster is of that disk's.
+func (c Claim) rankAgainst(best rollcall.Disk, kinship rollcall.Kinship) rollcall.Rank {
+	claimed := rollcall.Disk{Cluster: cmp.Or(c.Cluster, best.Cluster), History: c.history()}
+	rank := rollcall.RankOf(best, claimed, kinship)
+	if rank == rollcall.Unproven && c.GivenUp {
+		return rollcall.Covered
+	}
+	return rank
+}
+
+// covers reports whether the claim's disk seems to have all of another's. No file has compared the two.
 func (c Claim) covers(other Claim) bool {
-	is := epoch.Rank(c.history(), other.history())
-	return is == epoch.Equal || is == epoch.Behind
+	own := rollcall.Disk{Cluster: c.Cluster, History: c.history()}
+	rank := other.rankAgainst(own, rollcall.Unrefuted)
+	return rank == rollcall.Covered || rank == rollcall.Unproven
 }
 
 func (c Claim) otherThan(cluster uint64) bool { return c.Cluster != 0 && c.Cluster != cluster }
@@ -181,9 +196,7 @@ func (s situation) claimsOnFile() []Claim {
 		switch {
 		case c.Last.Index == 0, s.founders()[c.Member] != nil: // a founder speaks for itself
 		case !c.otherThan(s.file.cluster):
-			if c.kinship == Forgotten && s.givesUp(c) {
-				c.kinship = Unrefuted
-			}
+			c.GivenUp = s.givesUp(c)
 			own = append(own, c)
 		case stranger, c.inheritedBy(s.file.cluster, s.disk.Accepted):
 		case c.precedes(s.file.cluster, s.disk.Accepted) && s.givesUp(c): // it may have to go on serving its own cluster

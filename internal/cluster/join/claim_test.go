@@ -46,7 +46,7 @@ func TestALogCoversAnotherOnlyIfItHasAllThatMayHaveCommitted(t *testing.T) {
 		"forked, and the fork committed": {logOf(3, 1, 2, 3), epoch.Behind},
 		"forked, with neither committed": {logOf(2, 1, 2, 2, 3, 3), epoch.Contending},
 	} {
-		if got := epoch.Rank(c.own, other); got != c.want {
+		if got := epoch.Compare(c.own, other); got != c.want {
 			t.Errorf("%s: the other is %v", name, got)
 		}
 	}

@@ -192,6 +192,7 @@ func (o *Outpost) claimSetAside(blank Claim) Claim {
 	cluster, history, _ := disk.History() // as far as it can be read
 	_, mark, _ := disk.Origin()
 	id, _ := disk.Identity()
+	blank.Milestone, _ = disk.Milestone() // without one, the founders ask their operator
 	blank.Cluster, blank.Incomplete, blank.Owner = cluster, !disk.EndsAt(history.Last), id.Owner()
 	return blank.of(history, mark)
 }

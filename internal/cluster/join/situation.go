@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
@@ -58,7 +59,7 @@ type calls struct {
 	// claims has what replicas that are no founders have said of their disks, by peer URL.
 	claims map[string]Claim
 	// kin is what the file has shown of the accepted disks that answered the last survey, by ID.
-	kin map[uint64]Kinship
+	kin map[uint64]rollcall.Kinship
 	// later is the listing of the most advanced of those, if it is ahead of this disk.
 	later listing
 	// convertedElsewhere has the Converted of all who answered the last survey.

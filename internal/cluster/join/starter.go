@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/seed"
@@ -36,7 +37,7 @@ type starter struct {
 	stranded atomic.Bool
 	// convertedElsewhere is that of the situation.
 	convertedElsewhere atomic.Pointer[[]string]
-	kin                atomic.Pointer[map[uint64]Kinship] // see calls
+	kin                atomic.Pointer[map[uint64]rollcall.Kinship] // see calls
 	// chosen is set once the disk has found itself in a founding, before that is recorded.
 	chosen atomic.Bool
 	// formerVolume is that of the situation.

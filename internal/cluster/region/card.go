@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -46,7 +46,7 @@ type card struct {
 	Inherited []byte
 	// History and Milestone are its disk's, encoded. They answer only tryDiskFirst, and Kinship only compareWith. The fourth release sets none.
 	History, Milestone []byte
-	Kinship            join.Kinship
+	Kinship            rollcall.Kinship
 }
 
 func (a *Agent) card() (card, error) {
@@ -107,8 +107,8 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 type reply struct {
 	card
 	err error
-	// kinToBest is what the most advanced founder's disk shows of this one, if that is known.
-	kinToBest join.Kinship
+	// rank says whether the most advanced founder's disk can stand for this one. It is zero if they were not compared.
+	rank rollcall.Rank
 }
 
 var errStranger = errors.New("another replica answers at its address")

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
@@ -45,7 +44,7 @@ func (d draft) order() (order seed.Promotion, loss Loss, _ error) {
 	}
 	if !isMajority(len(order.Founders), d.next.Primary) { // or a region whose disks are mostly old could never be promoted
 		for i, m := range d.next.Primary.Replicas {
-			if d.replies[i].kinToBest == join.Forgotten {
+			if d.replies[i].rank == rollcall.Unproven {
 				order.Founders[m.Name] = m.PeerURLs
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/swapline/swapline/internal/cluster/join"
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -32,17 +32,19 @@ func (a *Agent) describeDisk() (history, milestone []byte) {
 	return a.history().Append(nil), (&state.DeltaHead{Milestone: file}).Append(nil)
 }
 
-func (a *Agent) kinshipOf(encodedCard []byte) (join.Kinship, error) {
+func (a *Agent) kinshipOf(encodedCard []byte) (rollcall.Kinship, error) {
 	other, err := decodeCard(encodedCard)
 	theirs, badHistory := epoch.Decode(other.History)
 	file, badMilestone := state.DecodeDelta(other.Milestone)
 	if err := errors.Join(err, badHistory, badMilestone); err != nil {
 		return "", err
 	}
-	return join.KinshipOf(a.Store, a.history(), theirs, file.Milestone), nil
+	view := a.Store.Backend.Pin()
+	defer view.Release()
+	return rollcall.KinshipOf(view, a.history(), theirs, file.Milestone)
 }
 
-// compareDisks sets kinToBest in a draft's replies.
+// compareDisks sets the rank of each of a draft's replies.
 func (a *Agent) compareDisks(ctx context.Context, d draft) error {
 	described := func(r reply) bool { return d.mayFound(r.card) && len(r.History) > 0 }
 	wanted := those(d.replies, func(r reply) bool { return described(r) && !slices.Contains(d.giveUp, r.Name) })
@@ -64,24 +66,36 @@ func (a *Agent) compareDisks(ctx context.Context, d draft) error {
 		if err != nil {
 			return refusef("%q has not compared its disk with that of %q, so give the order again: %v", best.Name, r.Name, err)
 		}
-		d.replies[i].kinToBest = verdict.Kinship
+		d.replies[i].rank, err = rankOf(best.card, r.card, verdict.Kinship)
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// ofKinship names the replicas of which the best disk shows this, and which were not given up.
-func (d draft) ofKinship(is join.Kinship) []string {
-	found := those(d.replies, func(r reply) bool { return r.kinToBest == is && !slices.Contains(d.giveUp, r.Name) })
+// rankOf ranks two disks that may found a cluster together, and so have the data of one cluster.
+func rankOf(best, other card, kinship rollcall.Kinship) (rollcall.Rank, error) {
+	ours, oursErr := epoch.Decode(best.History)
+	theirs, theirsErr := epoch.Decode(other.History)
+	rank := rollcall.RankOf(rollcall.Disk{History: ours}, rollcall.Disk{History: theirs}, kinship)
+	return rank, errors.Join(oursErr, theirsErr)
+}
+
+// ofRank names the replicas that have this rank, and were not given up.
+func (d draft) ofRank(rank rollcall.Rank) []string {
+	found := those(d.replies, func(r reply) bool { return r.rank == rank && !slices.Contains(d.giveUp, r.Name) })
 	return convert(found, func(r reply) string { return r.Name })
 }
 
 // requireKin refuses to drop a disk whose writes the best may lack, unless the operator has given it up.
+// One whose log is only longer passes: the founders rank their disks again, with their logs applied.
 func (d draft) requireKin(revision int64) error {
-	if forked := d.ofKinship(join.Forked); len(forked) > 0 {
+	if forked := d.ofRank(rollcall.Parted); len(forked) > 0 {
 		return refusef("a rollback has parted the history of %q from that of the most advanced disk, at revision %d, so each may have writes that the other lacks: "+
 			"name in --give-up the replicas of the history that you do not want", forked, revision)
 	}
-	if old := d.ofKinship(join.Forgotten); len(old) > 0 {
+	if old := d.ofRank(rollcall.Unproven); len(old) > 0 {
 		return refusef("the most advanced disk, at revision %d, is compacted past %q, and so cannot show that it has all of their writes. "+
 			"It does, unless voters were reverted with their memory. To go on, name them in --give-up, and leave them running", revision, old)
 	}

@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/memberpb"
 	"github.com/swapline/swapline/internal/cluster/region/regionpb"
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -30,7 +30,7 @@ func decodeCard(body []byte) (card, error) {
 		Name: c.Name, Region: c.Region, PeerURLs: c.PeerUrls, Store: state.StoreID(c.Store), Cluster: c.Cluster,
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, Silence: time.Duration(c.SilenceNanos),
 		Regions: unpackRegions(c.Regions), Members: memberpb.ToState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside, Inherited: c.Inherited,
-		OwnerURLs: c.OwnerUrls, History: c.History, Milestone: c.Milestone, Kinship: join.Kinship(c.Kinship),
+		OwnerURLs: c.OwnerUrls, History: c.History, Milestone: c.Milestone, Kinship: rollcall.Kinship(c.Kinship),
 	}, err
 }
 

@@ -25,6 +25,20 @@ func (d Disk) Origin() (cluster uint64, mark backend.Mark, err error) {
 	return cluster, mark, err
 }
 
+// Milestone returns that of the storage file.
+func (d Disk) Milestone() (milestone state.Milestone, err error) {
+	err = d.readFile(func(image *backend.Image) (err error) {
+		milestone, err = state.MilestoneOf(image)
+		return err
+	})
+	return milestone, err
+}
+
+// Read opens the storage file for the time of one call.
+func (d Disk) Read(read func(backend.Reader) error) error {
+	return d.readFile(func(image *backend.Image) error { return read(image) })
+}
+
 // RequireWhole returns an error that matches [state.ErrPartial] if the storage file is known to be partial.
 func (d Disk) RequireWhole() error {
 	if err := d.readFile(func(image *backend.Image) error { return state.RequireWhole(image) }); errors.Is(err, state.ErrPartial) {

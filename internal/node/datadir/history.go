@@ -64,15 +64,6 @@ func (d Disk) History() (cluster uint64, h epoch.History, err error) {
 	return cluster, h, err
 }
 
-// DigestedFor is [state.DigestedFor] on a closed disk.
-func (d Disk) DigestedFor(own, other epoch.History) (h epoch.History, err error) {
-	err = d.readFile(func(image *backend.Image) (err error) {
-		h, err = state.DigestedFor(image, own, other)
-		return err
-	})
-	return h, err
-}
-
 // withLog adds what the log knows to the history of the storage file.
 func (d Disk) withLog(h epoch.History) (epoch.History, error) {
 	index, term := h.Last, h.Newest().Term

@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // candidate is a disk with data, which Accept may use.
@@ -43,16 +45,38 @@ func newestDisk(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) (dat
 		}
 	}
 	for _, other := range all[1:] {
-		best, err := all[0].disk.DigestedFor(all[0].History, other.History)
-		if err != nil {
+		if err := all[0].requireCovers(other, dir); err != nil {
 			return "", err
-		}
-		if is := epoch.Rank(best, other.History); other.cluster != all[0].cluster || is != epoch.Equal && is != epoch.Behind {
-			return "", fmt.Errorf("%v and %v may each have writes that the other lacks: "+
-				"move the one that you do not want out of %s, and accept again", all[0], other, dir.Path())
 		}
 	}
 	return all[0].disk, nil
+}
+
+// requireCovers refuses to go on from this disk unless it is known to have every write of another.
+func (c candidate) requireCovers(other candidate, dir *datadir.Dir) error {
+	milestone, _ := other.disk.Milestone() // without one, the operator is asked
+	var kinship rollcall.Kinship
+	err := c.disk.Read(func(file backend.Reader) (err error) {
+		kinship, err = rollcall.KinshipOf(file, c.History, other.History, milestone)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	switch rollcall.RankOf(c.ranked(), other.ranked(), kinship) {
+	case rollcall.Covered:
+		return nil
+	case rollcall.Unproven:
+		return fmt.Errorf("%v is compacted past %v, and so cannot show that it has all of that disk's writes. "+
+			"It does, unless voters were reverted with their memory: "+
+			"move the one that you do not want out of %s, and accept again", c, other, dir.Path())
+	}
+	return fmt.Errorf("%v and %v may each have writes that the other lacks: "+
+		"move the one that you do not want out of %s, and accept again", c, other, dir.Path())
+}
+
+func (c candidate) ranked() rollcall.Disk {
+	return rollcall.Disk{Cluster: c.cluster, History: c.History}
 }
 
 // candidates returns the live disk and those that were set aside, if they have data.
