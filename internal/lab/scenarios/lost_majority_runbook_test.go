@@ -18,6 +18,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/node/datadir"
 )
 
 var lostMajoritySeeds = flag.Uint64("lost-majority-seeds", 8, "how many seeds follow the runbook for a lost majority")
@@ -129,17 +131,26 @@ func (d *disaster) dropOut(n *node) {
 	n.Kill()
 }
 
-// newestOnAnyDisk searches the files' bytes, so as to rely on none of the code that is under test.
+// newestOnAnyDisk searches the files' bytes, so as to rely on none of the recovery's code.
 func (d *disaster) newestOnAnyDisk() (revision int64) {
 	for _, n := range slices.Concat(d.survivors, d.readers) {
-		paths, err := filepath.Glob(filepath.Join(n.DataDir, "replica", "*", "*"))
+		disk := datadir.LiveIn(n.DataDir)
+		// A kill in the middle of a flush leaves records in the storage file that no commit of it leads to.
+		_, committed, err := disk.Origin()
 		d.must(err)
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			d.must(err)
-			for _, value := range ledgerValue.FindAll(content, -1) {
-				revision = max(revision, d.acknowledged[string(value)])
-			}
+		revision = max(revision, d.newestIn(disk.Log()), min(d.newestIn(disk.State()), committed.Revision))
+	}
+	return revision
+}
+
+func (d *disaster) newestIn(dir string) (revision int64) {
+	paths, err := filepath.Glob(filepath.Join(dir, "*"))
+	d.must(err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		d.must(err)
+		for _, value := range ledgerValue.FindAll(content, -1) {
+			revision = max(revision, d.acknowledged[string(value)])
 		}
 	}
 	return revision
