@@ -127,13 +127,3 @@ func Confirms(own, other History, index uint64) bool {
 	}
 	return Compare(own, other) != Forked && min(own.Committed, index) <= other.Committed
 }
-
-// Rank is [Compare]. Where the two histories are too far apart to show a fork, as those
-// from before the fourth version often are, it goes by raft's rule: no entry of an earlier term commits after a later one.
-func Rank(own, other History) Relation {
-	is := Compare(own, other)
-	if is == Unknown && other.Newest().Term < own.At(own.Committed).Term {
-		return Behind
-	}
-	return is
-}

@@ -216,7 +216,7 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.recordChoice(e.body)
 	case kindNameStore:
 		err = u.nameStore(e.body)
-	case kindEnrol:
+	case kindEnrol, kindEnrolDisk:
 		err = u.enrol(e.body)
 	case kindChangeQuota:
 		err = u.changeQuota(e.body)

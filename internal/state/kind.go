@@ -73,6 +73,7 @@ const (
 
 	kindPromiseLeases kind = 130
 	kindRetireSecret  kind = 126
+	kindEnrolDisk     kind = 150 // kindEnrol, with the ID of the read replica's disk
 )
 
 // since returns the cluster version that brought the kind.
@@ -133,6 +134,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindSpendRevision:  {},
 	kindNameStore:      {},
 	kindEnrol:          {},
+	kindEnrolDisk:      {},
 	kindRegions:        {},
 	kindHoldVersion:    {},
 	kindStep:           {},

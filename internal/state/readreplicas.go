@@ -5,6 +5,7 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,24 +20,43 @@ const listingPrefix = "readreplica/"
 
 var listings = schema.Span{From: []byte(listingPrefix), To: []byte("readreplica0")}
 
-// A ReadReplica is listed under its peer URL.
+// A ReadReplica is listed under its peer URL and its disk's ID.
 type ReadReplica struct {
 	Name, URL string
+	// Disk tells apart read replicas that advertise one URL. It is zero in a listing from before version 6.
+	Disk uint64 `json:",omitempty"`
 	// Enrolled is by its own clock.
 	Enrolled time.Time
 }
 
+// Key is what no two listings share.
+func (r ReadReplica) Key() string {
+	if r.Disk == 0 {
+		return r.URL
+	}
+	return fmt.Sprintf("%s %016x", r.URL, r.Disk)
+}
+
+func (r ReadReplica) storageKey() []byte { return []byte(listingPrefix + r.Key()) }
+
 func (r ReadReplica) append(b []byte) []byte {
-	return schema.AppendInt(schema.AppendBytes(schema.AppendBytes(b, r.Name), r.URL), r.Enrolled.Unix())
+	b = schema.AppendBytes(b, r.Name)
+	b = schema.AppendBytes(b, r.URL)
+	b = schema.AppendInt(b, r.Enrolled.Unix())
+	if r.Disk != 0 {
+		b = schema.AppendInt(b, int64(r.Disk))
+	}
+	return b
 }
 
 func decodeReadReplica(b []byte) (_ ReadReplica, ok bool) {
 	d := schema.Decoder{Rest: b}
 	r := ReadReplica{Name: string(d.Bytes()), URL: string(d.Bytes()), Enrolled: time.Unix(d.Int(), 0)}
+	if len(d.Rest) > 0 {
+		r.Disk = d.Uint()
+	}
 	return r, !d.Bad && len(r.URL) <= schema.MaxKeyBytes
 }
-
-func listingKey(url string) []byte { return []byte(listingPrefix + url) }
 
 // ReadReplicas returns the list, in order of URL, without those that have since become members.
 func ReadReplicas(r backend.Reader) ([]ReadReplica, error) {
@@ -50,9 +70,9 @@ func ReadReplicas(r backend.Reader) ([]ReadReplica, error) {
 	}), err
 }
 
-// Enrolled returns when the read replica at a URL last enrolled, or zero if it is not listed.
-func Enrolled(r backend.Reader, url string) (time.Time, error) {
-	found, err := listedIn(r, schema.SpanOf(listingKey(url), nil))
+// Enrolled returns when a read replica last enrolled, or zero if it is not listed.
+func Enrolled(r backend.Reader, reader ReadReplica) (time.Time, error) {
+	found, err := listedIn(r, schema.SpanOf(reader.storageKey(), nil))
 	if len(found) == 0 {
 		return time.Time{}, err
 	}
@@ -72,7 +92,11 @@ func listedIn(r backend.Reader, span schema.Span) (found []ReadReplica, err erro
 }
 
 // Enrol encodes the entry that lists a read replica, and drops those whose listing has run out.
+// With a disk's ID, it needs cluster version 6.
 func Enrol(r ReadReplica) Command {
+	if r.Disk != 0 {
+		return r.append(envelope{kind: kindEnrolDisk, credential: Server}.seal(0))
+	}
 	return r.append(envelope{kind: kindEnrol, credential: Server}.seal(0))
 }
 
@@ -86,10 +110,12 @@ func (u *update) enrol(body []byte) error {
 		return err
 	}
 	for _, r := range all {
-		if r.URL != newcomer.URL && newcomer.Enrolled.Sub(r.Enrolled) > ListingLife {
-			u.batch.Delete(schema.MetaBucket, listingKey(r.URL))
+		expired := newcomer.Enrolled.Sub(r.Enrolled) > ListingLife
+		listedAgainByID := r.Disk == 0 && r.URL == newcomer.URL
+		if r.Key() != newcomer.Key() && (expired || listedAgainByID) {
+			u.batch.Delete(schema.MetaBucket, r.storageKey())
 		}
 	}
-	u.batch.Put(schema.MetaBucket, listingKey(newcomer.URL), bytes.Clone(body))
+	u.batch.Put(schema.MetaBucket, newcomer.storageKey(), bytes.Clone(body))
 	return nil
 }

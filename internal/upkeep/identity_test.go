@@ -28,7 +28,7 @@ func TestAClockThatIsAheadDropsNoRunningReadReplicaFromTheList(t *testing.T) {
 	view := disk.Backend.Pin()
 	defer view.Release()
 	for url, want := range map[string]bool{"ahead": true, "running": true, "gone": false} {
-		at, err := state.Enrolled(view, url)
+		at, err := state.Enrolled(view, state.ReadReplica{URL: url})
 		storetest.Must(t, err)
 		storetest.Equal(t, url+" is listed", !at.IsZero(), want)
 	}

@@ -19,10 +19,10 @@ func (s situation) listed() listing {
 	all := listing{slices.Clone(s.file.members), slices.Clone(s.file.readReplicas)}
 	known := map[string]bool{}
 	for _, r := range all.ReadReplicas {
-		known[r.URL] = true
+		known[r.Key()] = true
 	}
 	for _, r := range s.later.ReadReplicas {
-		if !known[r.URL] {
+		if !known[r.Key()] {
 			all.ReadReplicas = append(all.ReadReplicas, r)
 		}
 	}
@@ -133,29 +133,39 @@ func (s situation) silent() (readers []state.ReadReplica) {
 			readers = append(readers, state.ReadReplica{Name: url, URL: url}) // it has called, and no disk has its name
 		}
 	}
-	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool { return s.standingAt(r.URL).Settled() })
+	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool { return s.standingOf(r).Settled() })
 }
 
-// standingAt returns that of the replica which had a URL, if that is no founder.
-func (s situation) standingAt(url string) rollcall.Standing {
-	if _, claimed := s.claims[url]; !claimed {
+// standingOf returns that of a read replica which is no founder. If it is listed with an ID, only that disk speaks for it.
+func (s situation) standingOf(r state.ReadReplica) rollcall.Standing {
+	c, claimed := s.claims[r.URL]
+	if !claimed {
 		return rollcall.Silent
 	}
-	standing := rollcall.Of([]string{url}, s.answerFrom(url))
-	if standing != rollcall.Displaced {
+	standing := s.shownBy(c, r.URL, r)
+	if standing.Settled() {
 		return standing
 	}
-	for at, c := range s.claims { // the two may have exchanged volumes or addresses
-		if slices.Contains(c.Owner.PeerURLs, url) {
-			standing = max(standing, rollcall.Of([]string{url}, s.answerFrom(at)))
+	displaced := standing == rollcall.Displaced
+	for key, other := range s.claims {
+		// It may share its URL, or have exchanged volumes or addresses with the replica that answers there.
+		sharesURL := r.Disk != 0 && other.URL == r.URL
+		exchanged := displaced && slices.Contains(other.Owner.PeerURLs, r.URL)
+		switch {
+		case sharesURL:
+			standing = max(standing, s.shownBy(other, r.URL, r))
+		case exchanged:
+			standing = max(standing, s.shownBy(other, key, r))
 		}
 	}
 	return standing
 }
 
-// answerFrom returns what the claim that was made at a URL has shown.
-func (s situation) answerFrom(url string) rollcall.Answer {
-	c := s.claims[url]
+// shownBy returns what a claim that was made at a URL shows of a read replica.
+func (s situation) shownBy(c Claim, url string, r state.ReadReplica) rollcall.Standing {
+	if r.Disk != 0 && r.Disk != c.Disk && c.Last.Index > 0 {
+		return rollcall.Displaced
+	}
 	answer := rollcall.Answer{Place: state.Member{PeerURLs: []string{url}}, Owner: c.Owner, Shows: rollcall.Heard}
 	switch {
 	case c.Incomplete && c.Last.Index <= s.disk.Seed.Contents.Index:
@@ -163,7 +173,7 @@ func (s situation) answerFrom(url string) rollcall.Answer {
 	case c.Last.Index == 0:
 		answer.Shows = rollcall.Empty
 	}
-	return answer
+	return rollcall.Of([]string{r.URL}, answer)
 }
 
 // awaitedAtFounders returns the URLs in --wait-for that founders have, who must show the disks that were there.

@@ -27,10 +27,12 @@ type Claim struct {
 	Last     struct{ Index, Term uint64 }
 	Revision int64
 	Replica  string
-	URL      string        `json:",omitempty"`
-	Store    state.StoreID `json:",omitempty"`
-	Cluster  uint64        `json:",omitempty"`
-	History  epoch.History `json:",omitzero"`
+	URL      string `json:",omitempty"`
+	// Disk is the ID under which a read replica is listed.
+	Disk    uint64        `json:",omitempty"`
+	Store   state.StoreID `json:",omitempty"`
+	Cluster uint64        `json:",omitempty"`
+	History epoch.History `json:",omitzero"`
 	// Milestone is that of its file, if that is open. The fourth release sends none.
 	Milestone state.Milestone `json:",omitzero"`
 	// Unapplied counts the entries that only its log has.

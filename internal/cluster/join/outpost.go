@@ -174,6 +174,7 @@ func (o *Outpost) ownClaim() Claim {
 	defer view.Release()
 	mark := view.Mark()
 	own := Claim{Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0], Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster}
+	own.Disk = o.store.Identity().Listing
 	own.Milestone, _ = state.MilestoneOf(view) // the store is told of a failed read
 	if mark.Index == 0 {
 		return o.claimSetAside(own)

@@ -1,27 +1,44 @@
 package join
 
 // Read replicas on different machines share a peer URL if they are left with the default, and may share a name too.
+// So their disks are told apart by ID. Only one of them can be asked, and the others have to call.
 
-// hearCall takes a claim that was made unasked, unless another replica has claimed more under its URL.
+import "fmt"
+
+// hearCall takes a claim that was made unasked.
 func (c *claims) hearCall(url string, claim Claim) { c.note(url, claim, false) }
 
-// hear takes the answer of the replica that can be reached at a URL. Another's longer claim under that URL is kept beside it.
+// hear takes the answer of the replica that can be reached at a URL.
 func (c *claims) hear(url string, claim Claim) { c.note(url, claim, true) }
 
+// note files a claim under its URL. If that is taken by another disk, the one that can be reached there gets it.
 func (c *claims) note(url string, claim Claim, asked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.heard == nil {
 		c.heard = map[string]Claim{}
 	}
-	if earlier := c.heard[url]; !earlier.outranks(claim) {
+	earlier, taken := c.heard[url]
+	switch {
+	case !taken || earlier.sameDisk(claim):
 		c.heard[url] = claim
-	} else if asked {
-		c.heard[url], c.heard[earlier.Replica+" at "+url] = claim, earlier
+	case asked:
+		delete(c.heard, claim.keyBeside(url))
+		c.heard[earlier.keyBeside(url)] = earlier
+		c.heard[url] = claim
+	default:
+		c.heard[claim.keyBeside(url)] = claim
 	}
 }
 
-// outranks reports whether a later claim has less, and is not from the same replica with a new disk.
-func (c Claim) outranks(later Claim) bool {
-	return c.Last != later.Last && c.compare(later) > 0 && (c.Replica != later.Replica || later.Last.Index > 0 && c.Cluster == later.Cluster)
+// sameDisk reports whether a later claim takes this one's place. The fifth release sends no ID, and copies
+// of one image have the same. So a disk that seems to have gone back in its cluster counts as another.
+func (c Claim) sameDisk(later Claim) bool {
+	wentBack := c.Cluster == later.Cluster && 0 < later.Last.Index && later.Last.Index < c.Last.Index
+	return c.Disk == later.Disk && c.Replica == later.Replica && !wentBack
+}
+
+// keyBeside is where a claim is filed if its URL is taken.
+func (c Claim) keyBeside(url string) string {
+	return fmt.Sprintf("%s, disk %x, index %d, at %s", c.Replica, c.Disk, c.Last.Index, url)
 }

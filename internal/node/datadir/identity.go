@@ -45,6 +45,8 @@ type Identity struct {
 	Met Meeting `json:",omitzero"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
+	// Listing is the ID under which the store lists a read replica. It passes to the next disk of the same directory.
+	Listing uint64 `json:",omitempty"`
 	// WasMember is set until a member that has become one has dropped what it does not know to be committed.
 	WasMember bool `json:",omitempty"`
 	// AcceptedAt is the index at which an operator has last accepted a read replica's disk.

@@ -126,6 +126,7 @@ func Open(o Options) (_ *Store, err error) {
 	s.forks.start(id.Marks, o.Metrics)
 	s.trimmer = trimmer{Retention: o.Retention, leastHeld: leastHeld, lastCut: s.Applier.Applied()}
 	if o.ReadReplica && id.Member != 0 {
+		id.Listing = cmp.Or(id.Listing, id.Member)
 		s.diskID, id.Member = id.Member, datadir.NewID() // copies of this disk may be running too
 	}
 	s.identity.Store(&id)
@@ -182,8 +183,12 @@ func (s *Store) baptize(readReplica bool) error {
 	if err := s.Log.Sync(); err != nil {
 		return err
 	}
+	former, _ := s.Dir.Doubted().Identity() // there is usually none
 	return s.UpdateIdentity(func(id *datadir.Identity) {
 		id.Member, id.ReadReplica = datadir.NewID(), readReplica
+		if readReplica {
+			id.Listing = cmp.Or(former.Listing, former.Member, id.Member)
+		}
 	})
 }
 
