@@ -149,10 +149,11 @@ func (s situation) standingOf(r state.ReadReplica) rollcall.Standing {
 	displaced := standing == rollcall.Displaced
 	for key, other := range s.claims {
 		// It may share its URL, or have exchanged volumes or addresses with the replica that answers there.
-		sharesURL := r.Disk != 0 && other.URL == r.URL
+		sharesURL := r.Disk != 0 && other.URL == r.URL && key != r.URL
 		exchanged := displaced && slices.Contains(other.Owner.PeerURLs, r.URL)
 		switch {
 		case sharesURL:
+			other.Owner = state.Member{} // its ID says whose disk it is
 			standing = max(standing, s.shownBy(other, r.URL, r))
 		case exchanged:
 			standing = max(standing, s.shownBy(other, key, r))
