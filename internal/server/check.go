@@ -22,7 +22,7 @@ func (s Server) Check(ctx context.Context, snapshot string) error {
 	set, voter := s.Settings, !s.Settings.NeverVotes()
 	ports := append(s.clientPorts(), portsOf("--listen-peer-urls", set.ListenPeerURLs)...)
 	authOn, err := datadir.Foresee(set.DataDir)
-	problems := []error{err, checkClashes(ports), s.Certificates.CheckDates()}
+	problems := []error{err, checkClashes(ports), s.Certificates.CheckDates(), s.checkVotersListed()}
 	if set.CounterDir != "" && voter { // a read replica keeps no counter
 		if err := counterfile.Check(set.CounterDir, datadir.LiveIn(set.DataDir).Log()); err != nil {
 			problems = append(problems, fmt.Errorf("--counter-dir: %w", err))
@@ -42,6 +42,22 @@ func (s Server) Check(ctx context.Context, snapshot string) error {
 		s.Logger.Warn("these settings will be refused if authentication is ever on", "reason", exposure)
 	}
 	return errors.Join(problems...)
+}
+
+// checkVotersListed fails for a new voter of a named store whose settings list nobody. With an empty directory it
+// would have no peer to ask. After `swapline init` or a restore, it would start without the other voters.
+func (s Server) checkVotersListed() error {
+	set := s.Settings
+	if set.NeverVotes() || set.InitialCluster != "" || set.StoreID == 0 {
+		return nil
+	}
+	id, _ := datadir.LiveIn(set.DataDir).Identity() // there is none before the first start
+	knowsItsPeers := id.Cluster != 0 || id.Seed != nil && len(id.Seed.Peers) > 0
+	if knowsItsPeers {
+		return nil
+	}
+	return errors.New("--store-id is set, and neither --initial-cluster nor --follow is: " +
+		"list every voter in --initial-cluster, even if this is the only one")
 }
 
 // tryPorts lets a port in use pass, since the server that is to be replaced has it.

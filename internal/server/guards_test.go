@@ -36,6 +36,17 @@ func TestCheckRefusesABlankAuthorityForPeers(t *testing.T) {
 	}
 }
 
+func TestCheckRefusesANewVoterThatListsNoVoters(t *testing.T) {
+	for _, peers := range []string{"", "--initial-cluster=default=http://localhost:2380", "--follow=http://localhost:12380"} {
+		arguments := strings.Fields("serve --check --store-id=00000000000000aa " + peers)
+		output, err := exec.Command(clustertest.Binary(t), append(arguments, "--data-dir", t.TempDir())...).CombinedOutput()
+		refused := err != nil && strings.Contains(string(output), "list every voter")
+		if refused != (peers == "") || !refused && err != nil {
+			t.Errorf("with %q: %v: %s", peers, err, output)
+		}
+	}
+}
+
 // The test listens where the replica expects its fellow founder.
 //
 // Promises: access-2.

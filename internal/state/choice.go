@@ -86,7 +86,7 @@ func (u *update) recordChoice(body []byte) error {
 		u.compactAhead(max(skipTo, u.revision+1))
 	}
 	u.batch.Put(schema.MetaBucket, schema.ChoiceKey, earlier.Then(choice).append(nil))
-	return nil
+	return u.replaceRivals(choice)
 }
 
 func (c Choice) append(b []byte) []byte {

@@ -175,7 +175,7 @@ func ChangeMembers(c Credential, change MemberChange) Command {
 	return append(envelope{kind: kindMembers, credential: c}.seal(len(body)), body...)
 }
 
-func encodeJSON[T MemberChange | []Member | Regions | quota.Change | quota.Report](v T) []byte {
+func encodeJSON[T MemberChange | []Member | Regions | Lineage | quota.Change | quota.Report](v T) []byte {
 	b, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // these types hold only strings, integers and booleans

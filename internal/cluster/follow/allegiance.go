@@ -27,7 +27,7 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.
 	for _, seed := range seeds {
 		asking.Go(func() { s.report(ctx, seed, 0, outcomes) })
 	}
-	places := map[uint64][]string{}
+	places, anotherStore := map[uint64][]string{}, false
 	for range seeds {
 		var o outcome
 		select {
@@ -40,24 +40,31 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.
 			continue
 		}
 		_ = o.feed.conn.Close()
-		if theirs := o.feed.answer.Store; store != 0 && theirs != store {
+		cluster, theirs := o.feed.conn.Remote.Cluster, o.feed.answer.Store
+		if cluster == 0 {
+			continue // it is not in one yet
+		}
+		if store != 0 && theirs != store {
+			anotherStore = true
 			s.noteFailure(fmt.Errorf("%s has store %v, and --store-id is %v", o.feed.address.URL, theirs, store))
 			continue
 		}
-		cluster := o.feed.conn.Remote.Cluster
 		places[cluster] = slices.Concat(places[cluster], o.feed.answer.Beside, []string{o.feed.address.URL})
 		own := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return !peer.Overlap(places[cluster], []string{seed}) })
-		if cluster != 0 && 2*len(own) > len(seeds) {
+		if 2*len(own) > len(seeds) {
 			return cluster, nil
 		}
+	}
+	if len(places) == 0 && !anotherStore {
+		return 0, fmt.Errorf("no replica in --follow has answered for a cluster yet, as while new voters start: %s", s.failures())
 	}
 	return 0, fmt.Errorf("no cluster has most of the addresses in --follow, so correct any that are outdated: %s", s.failures())
 }
 
-// successor returns the cluster that has taken the place of the one with these
-// members, or zero. It has if it answers at most of the voters' addresses under
-// those voters' names, and may be a restore of the same store. A trial restore elsewhere has the store's ID too.
-func successor(ctx context.Context, network *peer.Network, own lineage, members []state.Member) uint64 {
+// successor returns the cluster that has taken the place of the one with these members, or zero. It has if it lists
+// that one as replaced, and answers at most of the voters' addresses under those voters' names.
+// A trial restore elsewhere has the same list.
+func successor(ctx context.Context, network *peer.Network, own allegiance, members []state.Member) uint64 {
 	voters := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Learner })
 	found := make([]namesake, len(voters))
 	var asking sync.WaitGroup
@@ -70,7 +77,7 @@ func successor(ctx context.Context, network *peer.Network, own lineage, members 
 		places[n.Cluster]++
 	}
 	for _, n := range found {
-		if n.mayHaveReplaced(own) && 2*places[n.Cluster] > len(voters) {
+		if n.hasReplaced(own) && 2*places[n.Cluster] > len(voters) {
 			return n.Cluster
 		}
 	}
@@ -83,22 +90,31 @@ type namesake struct {
 	Cluster  uint64
 	Store    state.StoreID `json:",omitempty"`
 	Founding *datadir.Founding
-	Restored bool
+	Lineage  state.Lineage `json:",omitzero"`
 }
 
-// lineage is what a read replica's file belongs to. pinned is set if its settings name the store.
-type lineage struct {
+// allegiance is what a read replica's disk belongs to.
+type allegiance struct {
 	cluster uint64
+	// lineage is zero if it has no file.
+	lineage state.Lineage
 	store   state.StoreID
-	pinned  bool
+	// pinned is set if its settings name the store.
+	pinned bool
 }
 
-// mayHaveReplaced is false for a cluster that was founded empty, which is another store or has lost what this replica
-// still has. A backup from before the fourth version names no store, so one that was restored from such a backup may be any.
-func (n namesake) mayHaveReplaced(own lineage) bool {
+// hasReplaced reports whether a read replica is to follow the namesake's cluster.
+func (n namesake) hasReplaced(own allegiance) bool {
+	// A backup from before the fourth version names no store, so one that was restored from such a backup may be any.
 	unnamed := own.store == 0 || n.Store == 0 || n.Founding != nil && n.Founding.NewStore
-	return n.Cluster != own.cluster && (n.Store == own.store || unnamed && !own.pinned) &&
-		datadir.Identity{Founding: n.Founding, Restored: n.Restored}.FoundedWithData()
+	sameStore := n.Store == own.store || unnamed && !own.pinned
+	if n.Cluster == own.cluster || !sameStore {
+		return false
+	}
+	if own.lineage.Name.Cluster == 0 { // it has nothing to lose, but a cluster that was founded empty is another store
+		return len(n.Lineage.Replaces) > 0
+	}
+	return own.lineage.Towards(n.Lineage) == state.Replaced
 }
 
 // namesakeOf returns the zero namesake if none answers.

@@ -3,9 +3,11 @@ package follow
 import (
 	"context"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -16,14 +18,21 @@ type occupant struct {
 	Name    string
 }
 
+func lineageOf(cluster uint64, replaces ...uint64) state.Lineage {
+	lineage := state.Lineage{Name: epoch.Name{Cluster: cluster}, Recorded: true}
+	for _, earlier := range replaces {
+		lineage.Replaces = append(lineage.Replaces, epoch.Name{Cluster: earlier})
+	}
+	return lineage
+}
+
 func (o occupant) url(t *testing.T) string {
 	if o.Cluster == 0 {
 		return silentVoter(t)
 	}
 	network := networkOf(t, o.Cluster)
 	network.HandleCall(peer.CallNodeStatus, func(context.Context, peer.Identity, []byte) ([]byte, error) {
-		restored := &datadir.Founding{Contents: datadir.Contents{Index: 1}}
-		return json.Marshal(namesake{Name: o.Name, Cluster: o.Cluster, Founding: restored})
+		return json.Marshal(namesake{Name: o.Name, Cluster: o.Cluster, Lineage: lineageOf(o.Cluster, 1)})
 	})
 	listener, err := network.Listen("http://127.0.0.1:0")
 	if err != nil {
@@ -53,7 +62,7 @@ func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
 			for i, o := range c.occupants {
 				voters = append(voters, state.Member{Name: "abc"[i : i+1], PeerURLs: []string{o.url(t)}})
 			}
-			if got := successor(t.Context(), networkOf(t, own), lineage{cluster: own}, voters); got != c.want {
+			if got := successor(t.Context(), networkOf(t, own), allegiance{cluster: own, lineage: lineageOf(own)}, voters); got != c.want {
 				t.Errorf("the successor is %d, want %d", got, c.want)
 			}
 		})
@@ -89,9 +98,39 @@ func TestAReadReplicaKeepsToItsStore(t *testing.T) {
 		"a backup that names none":         {other, true, false, true},
 		"the same, against its --store-id": {other, true, true, false},
 	} {
-		restored := namesake{Cluster: 2, Store: c.store, Restored: true, Founding: &datadir.Founding{NewStore: c.drawn}}
-		if got := restored.mayHaveReplaced(lineage{1, own, c.pinned}); got != c.want {
+		restored := namesake{Cluster: 2, Store: c.store, Lineage: lineageOf(2, 1), Founding: &datadir.Founding{NewStore: c.drawn}}
+		if got := restored.hasReplaced(allegiance{1, lineageOf(1), own, c.pinned}); got != c.want {
 			t.Errorf("a restore of %s is followed: %v", name, got)
+		}
+	}
+}
+
+// Promises: member-8.
+func TestAReadReplicaGivesItsFileUpOnlyForAClusterThatListsItsOwn(t *testing.T) {
+	withFile, blank := allegiance{cluster: 2, lineage: lineageOf(2, 1)}, allegiance{cluster: 2}
+	for name, c := range map[string]struct {
+		own   allegiance
+		other state.Lineage
+		want  bool
+	}{
+		"a restore of its cluster":           {withFile, lineageOf(3, 1, 2), true},
+		"another restore of the one before":  {withFile, lineageOf(3, 1), false},
+		"a voter that has no file yet":       {withFile, state.Lineage{}, false},
+		"another restore, with no file here": {blank, lineageOf(3, 1), true},
+		"an empty store, with no file here":  {blank, lineageOf(3), false},
+	} {
+		if got := (namesake{Cluster: 3, Lineage: c.other}).hasReplaced(c.own); got != c.want {
+			t.Errorf("%s is followed: %v", name, got)
+		}
+	}
+}
+
+func TestSeedsThatHaveNoClusterYetAreNotCalledOutdated(t *testing.T) {
+	starting := answering(t, 0, func(string) answer { return answer{} })
+	for _, store := range []state.StoreID{0, 5} {
+		_, err := clusterOfSeeds(t.Context(), &search{network: networkOf(t, 0)}, []string{starting, silentVoter(t)}, store)
+		if err == nil || !strings.Contains(err.Error(), "as while new voters start") {
+			t.Errorf("with store %v, the reason is %v", store, err)
 		}
 	}
 }

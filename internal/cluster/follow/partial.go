@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	errNoSifting = errors.New("--follow-prefix needs cluster version 4, and an upstream has no file of that version yet: finish any upgrade")
+	errNoSifting = errors.New("an upstream has no file to take the prefixes from yet")
 	errDisputed  = errors.New("the file may be a copy of a state that is in dispute, so it must be replaced")
 )
 

@@ -106,7 +106,8 @@ func requireClaimsMet(best NodeStatus, claims []Claim) error {
 				"if the earlier cluster is the one that went on, %s", best.Name, c.Cluster, c.who(), c.reach(), c.URL, c.howToKeep())
 		case rank == rollcall.OtherCluster:
 			return notYetf("%s has the data of cluster %x at %s, and %q that of cluster %x at revision %d, as when one has missed a restore: "+
-				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)
+				"to keep only the former, %s; to keep only the founder's, move its data directory away, %s",
+				c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)
 		case rank == rollcall.Parted:
 			return notYetf("%s is at %s, and a rollback has parted its history from that of %q at revision %d: "+
 				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.reach(), best.Name, best.Revision, c.howToKeep(), dropClaim)

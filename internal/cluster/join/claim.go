@@ -35,6 +35,7 @@ type Claim struct {
 	History epoch.History `json:",omitzero"`
 	// Milestone is that of its file, if that is open. The fourth release sends none.
 	Milestone state.Milestone `json:",omitzero"`
+	Lineage   state.Lineage   `json:",omitzero"`
 	// Unapplied counts the entries that only its log has.
 	Unapplied uint64 `json:",omitempty"`
 	// Incomplete is set if its disk is damaged, and may have had more than History.

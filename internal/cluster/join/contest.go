@@ -24,8 +24,7 @@ import (
 )
 
 const contestAdvice = "To go back to the earlier cluster, stop the empty one, move its data directories away and start its replicas again. " +
-	"To keep the empty one, stop the earlier cluster's members and read replicas for good, and then restart the others. " +
-	"If the voters are back on disks from before a restore or an acceptance, those disks count as the empty cluster, and the restored one as the earlier"
+	"To keep the empty one, stop the earlier cluster's members and read replicas for good, and then restart the others"
 
 // ErrContested ends a replica's life. Opened again, it refuses clients.
 var ErrContested = errors.New("a replica of an earlier cluster has data that this one lacks")
@@ -38,6 +37,9 @@ type contest struct {
 	Store    state.StoreID `json:",omitempty"`
 	// Claim takes the place of Survivor, for a disk that was accepted.
 	Claim *Claim `json:",omitempty"`
+	// Lineage is that of the caller's cluster, if it calls a rival or a founder with data. A rival also gets the Mark.
+	Lineage state.Lineage `json:",omitzero"`
+	Mark    datadir.Mark  `json:",omitzero"`
 }
 
 // A sentry is a disk with data, towards those that it finds in its members' places.
@@ -54,12 +56,19 @@ func newSentry(on surveyor) *sentry {
 	return &sentry{surveyor: on, contests: rate.Sometimes{Interval: complaintInterval}}
 }
 
-// Contest looks at the other cluster that has a member's peer URLs. If that was
-// founded empty in place of this one, it tells each of its members.
+// Contest looks at the other cluster that has a member's peer URLs. If that is a rival,
+// or was founded empty in place of this one, it tells each of its members.
 func (s *sentry) Contest(ctx context.Context, member uint64) {
 	known, _ := s.roster() // the store is told of a failed read
 	spared := func(a answer) bool { return !s.survives(a, known) }
-	answers := slices.DeleteFunc(s.survey(ctx, s.othersURLs(nil, known.only(member))), spared)
+	answers := s.survey(ctx, s.othersURLs(nil, known.only(member)))
+	store, own := s.store.StoreID(), s.store.Lineage()
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.succession(store, own) != state.Undecided }) {
+		all := s.survey(ctx, s.othersURLs(nil, known.Members))
+		undecided := s.stopRivals(ctx, all, s.latest(all).voters())
+		answers = those(answers, func(a answer) bool { return len(answersOf(a.Cluster, undecided)) > 0 })
+	}
+	answers = slices.DeleteFunc(answers, spared)
 	// The member may have left, and its machine gone to another store. The log or a peer would know.
 	// Later calls do not wait for those, since a contested cluster listens only briefly.
 	if len(answers) > 0 && answers[0].Cluster != s.contested.Load() {
@@ -150,6 +159,13 @@ func (s *starter) HearContest(body []byte) error {
 	id := s.store.Identity()
 	if err := json.Unmarshal(body, &got); err != nil || got.Cluster != id.Cluster || got.Cluster == 0 && got.Disk != id.Member {
 		return err
+	}
+	if got.Lineage.Name.Cluster != 0 && id.Cluster != 0 {
+		return s.hearRival(got)
+	}
+	if got.Lineage.Name.Cluster != 0 {
+		s.clusters.add(got.Store, got.Lineage)
+		return nil
 	}
 	if got.Claim != nil {
 		s.claims.hearCall(cmp.Or(got.Claim.URL, got.Claim.Replica), *got.Claim)

@@ -57,7 +57,9 @@ func (o *Outpost) Run(ctx context.Context) {
 			o.object(ctx)
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
 		case blank, !met && !o.Current(): // its voters may have been accepted, and know nothing of it
-			o.claim(ctx, o.askVoters(ctx))
+			answers := o.askVoters(ctx)
+			o.introduce(ctx, answers)
+			o.claim(ctx, answers)
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
 		case !met && time.Since(tried) > meetingPause && o.Current():
 			tried, met = time.Now(), o.meet(ctx)
@@ -106,13 +108,14 @@ func (o *Outpost) meet(ctx context.Context) (met bool) {
 func (o *Outpost) object(ctx context.Context) {
 	id := o.store.Identity()
 	answers := o.askVoters(ctx)
+	o.introduce(ctx, answers)
 	o.claim(ctx, answers)
 	voters := o.latest(answers).voters()
 	var (
 		usurpers []answer
 		places   = map[string]bool{}
 	)
-	for _, a := range answers {
+	for _, a := range o.stopRivals(ctx, answers, voters) {
 		if sameToken := tokensAgree(a.Token, id.Met.Token) || !given(a.Token) && !given(id.Met.Token); !sameToken || a.disowns(o.store.StoreID()) {
 			continue
 		}
@@ -120,7 +123,7 @@ func (o *Outpost) object(ctx context.Context) {
 		switch {
 		case !a.inCluster() && !a.hasData():
 			taken = a.placesOf([]state.Member{{Name: a.Name, PeerURLs: []string{a.url}}}, voters)
-		// An older cluster has taken nobody's place, unless it is this store's own, and so was rolled back to before a restore.
+		// An older cluster has taken nobody's place, unless it is this store's first, from before clusters had lists.
 		case a.foundedEmptyBeside(id.Cluster) && (!a.predates(id.Met.At) || a.Store != 0 && a.Store == o.store.StoreID()):
 			taken = a.placesOf(a.Founding.Members, voters)
 		}
@@ -174,7 +177,7 @@ func (o *Outpost) ownClaim() Claim {
 	defer view.Release()
 	mark := view.Mark()
 	own := Claim{Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0], Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster}
-	own.Disk = o.store.Identity().Listing
+	own.Disk, own.Lineage = o.store.Identity().Listing, o.store.Lineage()
 	own.Milestone, _ = state.MilestoneOf(view) // the store is told of a failed read
 	if mark.Index == 0 {
 		return o.claimSetAside(own)

@@ -41,7 +41,6 @@ func (a Application) RequireBuildFor(version compat.Version) error {
 type Admission struct {
 	Cluster, Member, Since uint64
 	Members                []state.Member
-	Restored               bool `json:",omitempty"` // see datadir.Identity
 	// History is what the leader has committed. The third release sends none.
 	History epoch.History `json:",omitzero"`
 }
@@ -57,7 +56,7 @@ func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
 	}
 	s.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
 	return s.store.UpdateIdentity(func(id *datadir.Identity) {
-		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Restored: consent.Restored, Admitted: consent.History}
+		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Admitted: consent.History}
 	})
 }
 

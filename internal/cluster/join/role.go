@@ -56,7 +56,7 @@ func BecomeMember(disk datadir.Disk, consent Admission) error {
 		return err
 	}
 	id.ReadReplica, id.AcceptedAt = false, 0
-	id.Member, id.Since, id.Members, id.Restored = consent.Member, consent.Since, consent.Members, consent.Restored
+	id.Member, id.Since, id.Members = consent.Member, consent.Since, consent.Members
 	id.Received = datadir.Received{Origin: store.UnknownOrigin, Index: consent.Since} // a read replica does not note whose file it took
 	return disk.SaveIdentity(id)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -58,6 +59,8 @@ type calls struct {
 	survivor string
 	// claims has what replicas that are no founders have said of their disks, by peer URL.
 	claims map[string]Claim
+	// clusters has those that read replicas have named as their own or as replaced, with their stores.
+	clusters map[epoch.Name]state.StoreID
 	// kin is what the file has shown of the accepted disks that answered the last survey, by ID.
 	kin map[uint64]rollcall.Kinship
 	// later is the listing of the most advanced of those, if it is ahead of this disk.

@@ -33,6 +33,7 @@ type starter struct {
 
 	listener listener
 	claims   claims
+	clusters heardClusters
 	survivor atomic.Pointer[string] // see calls
 	stranded atomic.Bool
 	// convertedElsewhere is that of the situation.
@@ -84,7 +85,9 @@ func (s *starter) situation() situation {
 	for url, c := range now.claims {
 		c.kinship = s.kinshipOf(c.History, c.Milestone)
 		now.claims[url] = c
+		s.clusters.add(c.Store, c.Lineage)
 	}
+	now.clusters = s.clusters.all()
 	var recent bool
 	if now.inviters, recent = s.listener.invitation(); recent && !now.disk.Promoting() { // the cluster that it replaces may list it
 		now.invited = s.listener.obstacle()
@@ -257,12 +260,7 @@ func (s *starter) finish(ctx context.Context, id datadir.Identity) error {
 func (s *starter) writeGenesis(ctx context.Context, cluster uint64, founding *datadir.Founding) error {
 	written, err := s.store.FileCluster()
 	if err == nil && written != cluster {
-		if founding.Store != 0 {
-			s.store.WriteStoreID(founding.Store)
-		}
-		if err = s.store.WriteRegions(founding.Regions); err == nil {
-			err = s.store.Applier.Found(cluster, founding.Members, founding.Revision, founding.Version)
-		}
+		err = s.writeFirstState(cluster, founding)
 	}
 	if err == nil {
 		err = s.store.Backend.Flush(ctx)
@@ -273,11 +271,25 @@ func (s *starter) writeGenesis(ctx context.Context, cluster uint64, founding *da
 	return err
 }
 
+func (s *starter) writeFirstState(cluster uint64, founding *datadir.Founding) error {
+	if founding.Store != 0 {
+		s.store.WriteStoreID(founding.Store)
+	}
+	if err := s.store.WriteRegions(founding.Regions); err != nil {
+		return err
+	}
+	if err := s.store.WriteLineage(cluster, founding); err != nil {
+		return err
+	}
+	return s.store.Applier.Found(cluster, founding.Members, founding.Revision, founding.Version)
+}
+
 func (s *starter) nodeStatus() (NodeStatus, error) {
 	nodeStatus := s.situation().nodeStatus()
 	if nodeStatus.inCluster() {
 		known, err := s.roster()
 		nodeStatus.Members, nodeStatus.AsOf, nodeStatus.Store = known.Members, known.Index, s.store.StoreID()
+		nodeStatus.Lineage = s.store.Lineage()
 		return nodeStatus, err
 	}
 	if nodeStatus.Stranded = s.stranded.Load(); s.chosen.Load() {

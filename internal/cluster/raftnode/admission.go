@@ -70,7 +70,7 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err != nil {
 		return nil, err
 	}
-	consent := join.Admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members, Restored: n.Store.Identity().FoundedWithData()}
+	consent := join.Admission{Cluster: n.Store.Identity().Cluster, Member: place.ID, Since: index, Members: members}
 	consent.History = n.Store.History().Through(index)
 	if place.Claim == applicant.Disk {
 		return json.Marshal(consent) // an earlier answer was lost

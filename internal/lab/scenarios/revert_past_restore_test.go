@@ -7,53 +7,157 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/datadir"
 )
 
-// revertPastARestore restores a sole voter, has the reader follow it, and takes the voter back to before that.
-// It returns an error unless the voter then refuses clients.
-func (s *stage) revertPastARestore(voter *node) (fault error) {
-	reader := s.addOutpost()
-	disk := s.picture(voter)
-	s.restore(voter, s.saveBackup(voter))
-	s.run(voter)
-	s.put(voter, "saved", "after the restore")
-	s.expect("saved", "after the restore", reader)
+// restoreAll has the voters found a new cluster from a backup.
+func (s *stage) restoreAll(backup string, voters ...*node) {
+	s.t.Helper()
+	s.wipe(voters...)
+	for _, n := range voters {
+		s.restore(n, backup)
+	}
+	s.run(voters...)
+}
+
+// followAndStop waits until a read replica has a new write of the voter's cluster, and then stops it.
+func (s *stage) followAndStop(voter, reader *node, value string) {
+	s.t.Helper()
+	s.put(voter, "saved", value)
+	s.expect("saved", value, reader)
 	s.converged(voter, reader)
 	s.awaitIdentity(reader, func(id datadir.Identity) bool { return !id.Met.At.IsZero() })
 	s.must(reader.Terminate(s.within(patience)))
+}
+
+func (s *stage) rollBackTo(disk *torture.Disk, voter *node, saved string) {
+	s.t.Helper()
 	voter.Kill()
 	s.must(disk.RollBack())
 	s.run(voter)
-	s.expect("saved", "yes", voter)
+	s.expect("saved", saved, voter)
+}
 
-	s.run(reader)
-	s.eventually("the voter or the reader yields", func() error {
-		switch {
-		case strings.Contains(voter.LatestLog(), "refusing clients"):
-		case strings.Contains(reader.LatestLog(), "setting it aside"):
-			fault = errors.New("the reader gave up its writes, and the voter serves without them")
-		default:
-			return errors.New("the voter serves without the reader's writes")
-		}
-		return nil
-	})
-	return fault
+// expectStopBy starts a replica of another cluster, which must stop the voters and keep its own disk.
+func (s *stage) expectStopBy(rival *node, voters ...*node) {
+	s.t.Helper()
+	s.run(rival)
+	for _, n := range voters {
+		s.eventually(n.Name+" stops", func() error {
+			if strings.Contains(rival.LatestLog(), "setting it aside") {
+				s.t.Fatal("the replica gave up its writes, and the voters serve without them")
+			}
+			if id, err := datadir.LiveIn(n.DataDir).Identity(); err != nil || len(id.Marks) == 0 {
+				return errors.Join(err, errors.New("it has no mark"))
+			}
+			return nil
+		})
+	}
+	s.serveNothing(voters...)
+}
+
+// revertPastARestore restores a sole voter, has a read replica follow it, and takes the voter back to before that.
+// It returns the read replica, which has stopped the voter, and the voter's disk from after the restore.
+func (s *stage) revertPastARestore(voter *node) (reader *node, restored *torture.Disk) {
+	reader = s.addOutpost()
+	earlier := s.picture(voter)
+	s.restoreAll(s.saveBackup(voter), voter)
+	s.followAndStop(voter, reader, "after the restore")
+	restored = s.picture(voter)
+	s.rollBackTo(earlier, voter, "yes")
+	s.expectStopBy(reader, voter)
+	return reader, restored
 }
 
 // Promises: fork-8.
 func TestVotersThatAreRevertedToBeforeARestoreRefuseClients(t *testing.T) {
 	s := start(t, 1)
-	s.must(s.revertPastARestore(s.Node(0)))
-	s.serveNothing(s.Node(0))
+	voter := s.Node(0)
+	reader, _ := s.revertPastARestore(voter)
+
+	t.Log("only an operator ends the stop")
+	reader.Kill()
+	s.must(voter.Restart())
+	s.serveNothing(voter)
+	s.resume(voter)
+	s.run(reader)
+	s.expect("saved", "yes", voter, reader)
 }
 
+// Promises: fork-8, member-8.
 func TestVotersThatAreRevertedToAnEarlierRestoreRefuseClients(t *testing.T) {
 	s := start(t, 1)
 	voter := s.Node(0)
 	s.put(voter, "saved", "first")
-	s.restore(voter, s.saveBackup(voter))
-	s.run(voter)
-	knownbug.Fails(t, s.revertPastARestore(voter))
+	s.restoreAll(s.saveBackup(voter), voter)
+	s.revertPastARestore(voter)
+}
+
+// The restored cluster lists the first, but not what the first has written since an operator chose it again.
+//
+// Promises: fork-8, member-8.
+func TestAClusterThatWasChosenAgainDoesNotGiveWayToItsFormerSuccessor(t *testing.T) {
+	s := start(t, 1)
+	voter := s.Node(0)
+	reader, restored := s.revertPastARestore(voter)
+	s.resume(voter)
+	s.followAndStop(voter, reader, "after the choice")
+	s.rollBackTo(restored, voter, "after the restore")
+	s.expectStopBy(reader, voter)
+}
+
+// Promises: member-8.
+func TestASecondRestoreOfOneBackupReplacesTheReadReplicasThatItHears(t *testing.T) {
+	s := start(t, 3)
+	voters := s.Voters()
+	s.put(voters[0], "saved", "yes")
+	backup := s.saveBackup(voters[0]) // which lists no read replica, so they have to call
+	s.restoreAll(backup, voters...)
+	heard := s.addOutpost()
+	away := s.addOutpost()
+	s.followAndStop(voters[0], away, "between the restores")
+
+	s.restoreAll(backup, voters...)
+	s.expect("saved", "yes", heard)
+	s.run(away)
+	s.expect("saved", "yes", s.Nodes()...)
+}
+
+// Nothing tells this from voters that were reverted to an earlier restore.
+//
+// Promises: fork-8.
+func TestASecondRestoreThatHeardNoReadReplicaStopsUntilAnOperatorChooses(t *testing.T) {
+	s := start(t, 3)
+	voters, reader := s.Voters(), s.addOutpost()
+	backup := s.saveBackup(voters[0])
+	s.restoreAll(backup, voters...)
+	s.followAndStop(voters[0], reader, "between the restores")
+	s.restoreAll(backup, voters...)
+	s.expect("saved", "yes", voters...)
+
+	s.expectStopBy(reader, voters...)
+	s.resume(voters[1])
+	s.expect("saved", "yes", s.Nodes()...)
+}
+
+// Promises: fork-8.
+func TestAVoterOfARestoredClusterStopsAMajorityThatWasRevertedToBeforeIt(t *testing.T) {
+	s := start(t, 3)
+	voters := s.Voters()
+	s.put(voters[0], "saved", "yes")
+	backup := s.saveBackup(voters[0])
+	reverted, sound := voters[:2], voters[2]
+	disks := s.stopAndSave(reverted...)
+	s.restoreAll(backup, voters...)
+	s.put(sound, "saved", "after the restore")
+	s.converged(voters...)
+	for _, n := range voters {
+		n.Kill()
+	}
+	for _, disk := range disks {
+		s.must(disk.RollBack())
+	}
+	s.run(reverted...)
+	s.expectStopBy(sound, reverted...)
 }

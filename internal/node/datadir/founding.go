@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -21,6 +22,8 @@ type Founding struct {
 	// Store is zero before the fourth version. NewStore is set if it was drawn, as no founder had one.
 	Store    state.StoreID `json:",omitempty"`
 	NewStore bool          `json:",omitempty"`
+	// Replaces has the clusters of the read replicas that the founders heard. Those of Contents are in the file.
+	Replaces []epoch.Name `json:",omitempty"`
 	// Regions is set if a region was promoted by force.
 	Regions state.Regions `json:",omitzero"`
 }

@@ -29,8 +29,6 @@ type Identity struct {
 	Members []state.Member `json:",omitempty"`
 	// Founding is kept by founders, for fellow founders that ask late.
 	Founding *Founding `json:",omitempty"`
-	// Restored is set on a member that joined a cluster which was founded with data.
-	Restored bool `json:",omitempty"`
 	// Seed marks a storage file that waits to start a new cluster.
 	Seed *Seed `json:",omitempty"`
 	// Order is drawn by `swapline init`, and stays once the disk has founded its store.
@@ -85,11 +83,6 @@ type Identity struct {
 	Version compat.Version `json:",omitempty"`
 	// Outdated is set if the first release wrote the file, and so would open the disk.
 	Outdated bool `json:"-"`
-}
-
-// FoundedWithData reports whether the cluster is known to have begun from a restore or from accepted disks.
-func (id Identity) FoundedWithData() bool {
-	return id.Restored || id.Founding != nil && id.Founding.Contents.Index > 0
 }
 
 // Promoting reports whether the disk is to found a cluster for a region that is promoted by force.

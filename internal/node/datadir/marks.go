@@ -22,7 +22,7 @@ type Mark struct {
 // String describes the history to an operator.
 func (m Mark) String() string {
 	text := fmt.Sprintf("that of %q", m.Replica)
-	if m.Name == (epoch.Name{Cluster: m.Name.Cluster}) {
+	if m.Name.Term == 0 {
 		text += fmt.Sprintf(" in cluster %x", m.Name.Cluster)
 	}
 	if len(m.URLs) > 0 {
