@@ -8,7 +8,7 @@ const (
 )
 
 // checkMeeting judges a verdict on a read replica's file.
-func (m *Model) checkMeeting(s *state, file, voters *image, decided verdict) {
+func (m *model) checkMeeting(s *state, file, voters *image, decided verdict) {
 	// Nothing tells a stray write from one that was made before the order, which gave it up.
 	lost := file.writes &^ voters.writes &^ voters.givenUp &^ s.strayWrites
 	switch decided {

@@ -17,8 +17,8 @@ type Scenario struct {
 	Forgetful bool
 }
 
-// Model is one scenario, with at most one planted bug.
-type Model struct {
+// A model is one scenario, with at most one planted bug.
+type model struct {
 	scenario Scenario
 	bug      Bug
 	seed     maphash.Seed
@@ -27,11 +27,11 @@ type Model struct {
 
 // Explore tries every run of a scenario. The bug may be empty.
 func Explore(scenario Scenario, bug Bug) search.Result {
-	return search.Explore(&Model{scenario: scenario, bug: bug, seed: maphash.MakeSeed()})
+	return search.Explore(&model{scenario: scenario, bug: bug, seed: maphash.MakeSeed()})
 }
 
 // Start implements [search.Model]: the store's first cluster is running, and no read replica has a file.
-func (m *Model) Start() state {
+func (m *model) Start() state {
 	start := state{count: 1, left: m.scenario.Budget}
 	start.images[0] = image{recorded: !m.scenario.OlderReleases, truth: truth{past: set(0).with(0)}}
 	for r := range start.readers {
@@ -41,19 +41,19 @@ func (m *Model) Start() state {
 }
 
 // Fingerprint implements [search.Model]. It does not matter which read replica is which.
-func (m *Model) Fingerprint(s *state) uint64 {
+func (m *model) Fingerprint(s *state) uint64 {
 	sorted := *s
 	slices.Sort(sorted.readers[:])
 	return maphash.Comparable(m.seed, sorted)
 }
 
 // Check implements [search.Model]. All of this model's checks are made at a meeting.
-func (m *Model) Check(*state) {}
+func (m *model) Check(*state) {}
 
 // Broken implements [search.Model].
-func (m *Model) Broken() string { return m.broken }
+func (m *model) Broken() string { return m.broken }
 
-func (m *Model) fail(check string) {
+func (m *model) fail(check string) {
 	if m.broken == "" {
 		m.broken = check
 	}
@@ -71,7 +71,7 @@ func (p step) String() string {
 }
 
 // Steps implements [search.Model].
-func (m *Model) Steps(from *state, visit func(*state, step)) {
+func (m *model) Steps(from *state, visit func(*state, step)) {
 	var next state
 	for r := range from.readers {
 		next = *from
@@ -102,7 +102,7 @@ func (m *Model) Steps(from *state, visit func(*state, step)) {
 
 // foundings visits each cluster that an operator can found from an image, as a backup or as an accepted disk.
 // An accept refuses in some cases where a restore goes on, so its runs are among a restore's.
-func (m *Model) foundings(from *state, data id, visit func(*state, step)) {
+func (m *model) foundings(from *state, data id, visit func(*state, step)) {
 	var next state
 	for heard := range 1 << readReplicas {
 		next = *from
@@ -117,7 +117,7 @@ func (m *Model) foundings(from *state, data id, visit func(*state, step)) {
 	}
 }
 
-func (m *Model) meet(s *state, reader int) {
+func (m *model) meet(s *state, reader int) {
 	voters := &s.images[s.voters]
 	if s.readers[reader] == none || voters.past.has(s.readers[reader]) && s.images[s.readers[reader]].cluster == voters.cluster {
 		s.readers[reader] = s.voters
@@ -156,7 +156,7 @@ func (s *state) revert(to id) {
 	s.reverted = true
 }
 
-func (m *Model) resume(s *state) {
+func (m *model) resume(s *state) {
 	s.left.Resumes--
 	resumed := s.advance(s.voters)
 	m.applyResume(resumed, s.marks, s.voters)
@@ -164,7 +164,7 @@ func (m *Model) resume(s *state) {
 }
 
 // found has a bit in heard for each read replica that answers the founders.
-func (m *Model) found(s *state, data id, heard int) {
+func (m *model) found(s *state, data id, heard int) {
 	var (
 		files     []*image
 		overruled set
@@ -182,7 +182,7 @@ func (m *Model) found(s *state, data id, heard int) {
 	s.noteOrder(overruled)
 }
 
-func (m *Model) foundByOlderRelease(s *state, data id) {
+func (m *model) foundByOlderRelease(s *state, data id) {
 	s.left.Foundings--
 	founded := s.advance(data)
 	founded.replaces = founded.replaces.with(founded.cluster)

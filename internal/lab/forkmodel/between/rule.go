@@ -27,7 +27,7 @@ const (
 )
 
 // judge says what a read replica does on finding another cluster in its voters' places.
-func (m *Model) judge(own, other *image) verdict {
+func (m *model) judge(own, other *image) verdict {
 	switch {
 	case m.bug == AnyRestoreIsFollowed && other.cluster != 0,
 		m.bug == TheLaterFoundingWins && other.cluster > own.cluster,
@@ -46,7 +46,7 @@ func (m *Model) judge(own, other *image) verdict {
 }
 
 // listAtFounding returns the list of a cluster that starts from this data, and has heard these read replicas.
-func (m *Model) listAtFounding(data *image, heard []*image) set {
+func (m *model) listAtFounding(data *image, heard []*image) set {
 	list := data.replaces.with(data.name)
 	if m.bug == ListsAreNotInherited {
 		list = set(0).with(data.name)
@@ -62,7 +62,7 @@ func (m *Model) listAtFounding(data *image, heard []*image) set {
 
 // applyResume lists the marked clusters, and gives this one a new name.
 // A cluster that listed the old name did not know of what is written from here on.
-func (m *Model) applyResume(own *image, marks set, newName id) {
+func (m *model) applyResume(own *image, marks set, newName id) {
 	own.recorded = true
 	if m.bug != AResumeListsNothing {
 		own.replaces |= marks
