@@ -37,7 +37,8 @@ func TestCheckRefusesABlankAuthorityForPeers(t *testing.T) {
 }
 
 func TestCheckRefusesANewVoterThatListsNoVoters(t *testing.T) {
-	for _, peers := range []string{"", "--initial-cluster=default=http://localhost:2380", "--follow=http://localhost:12380"} {
+	const listed, following = "--initial-cluster=default=http://localhost:2380", "--follow=http://localhost:12380"
+	for _, peers := range []string{"", listed, following} {
 		arguments := strings.Fields("serve --check --store-id=00000000000000aa " + peers)
 		output, err := exec.Command(clustertest.Binary(t), append(arguments, "--data-dir", t.TempDir())...).CombinedOutput()
 		refused := err != nil && strings.Contains(string(output), "list every voter")

@@ -56,7 +56,7 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.
 		}
 	}
 	if len(places) == 0 && !anotherStore {
-		return 0, fmt.Errorf("no replica in --follow has answered for a cluster yet, as while new voters start: %s", s.failures())
+		return 0, fmt.Errorf("no replica in --follow is in a cluster yet, as while new voters start: %s", s.failures())
 	}
 	return 0, fmt.Errorf("no cluster has most of the addresses in --follow, so correct any that are outdated: %s", s.failures())
 }

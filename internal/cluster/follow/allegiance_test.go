@@ -62,7 +62,8 @@ func TestOnlyMostVotersProveThatTheClusterWasFoundedAgain(t *testing.T) {
 			for i, o := range c.occupants {
 				voters = append(voters, state.Member{Name: "abc"[i : i+1], PeerURLs: []string{o.url(t)}})
 			}
-			if got := successor(t.Context(), networkOf(t, own), allegiance{cluster: own, lineage: lineageOf(own)}, voters); got != c.want {
+			reader := allegiance{cluster: own, lineage: lineageOf(own)}
+			if got := successor(t.Context(), networkOf(t, own), reader, voters); got != c.want {
 				t.Errorf("the successor is %d, want %d", got, c.want)
 			}
 		})
@@ -98,7 +99,8 @@ func TestAReadReplicaKeepsToItsStore(t *testing.T) {
 		"a backup that names none":         {other, true, false, true},
 		"the same, against its --store-id": {other, true, true, false},
 	} {
-		restored := namesake{Cluster: 2, Store: c.store, Lineage: lineageOf(2, 1), Founding: &datadir.Founding{NewStore: c.drawn}}
+		restored := namesake{Cluster: 2, Store: c.store, Lineage: lineageOf(2, 1)}
+		restored.Founding = &datadir.Founding{NewStore: c.drawn}
 		if got := restored.hasReplaced(allegiance{1, lineageOf(1), own, c.pinned}); got != c.want {
 			t.Errorf("a restore of %s is followed: %v", name, got)
 		}

@@ -136,7 +136,8 @@ func (s situation) silent() (readers []state.ReadReplica) {
 	return slices.DeleteFunc(readers, func(r state.ReadReplica) bool { return s.standingOf(r).Settled() })
 }
 
-// standingOf returns that of a read replica which is no founder. If it is listed with an ID, only that disk speaks for it.
+// standingOf returns that of a read replica which is no founder.
+// If it is listed with an ID, only that disk speaks for it.
 func (s situation) standingOf(r state.ReadReplica) rollcall.Standing {
 	c, claimed := s.claims[r.URL]
 	if !claimed {

@@ -190,7 +190,7 @@ func TestWhatAStartDoes(t *testing.T) {
 		{"accept: the newest", accepted(9), accepted(9), acceptedEmpty, stepFound, ""},
 		{"accept: an older one", accepted(8), accepted(9), acceptedEmpty, stepYield, "newer data"},
 		{"accept: until that has yielded", accepted(9), accepted(8), acceptedEmpty, stepWait, "waiting for"},
-		{"accept: too far behind to compare", accepted(8), both(accepted(9), laterTerm), acceptedEmpty, stepWait, "cannot show"},
+		{"accept: too old to compare", accepted(8), both(accepted(9), laterTerm), acceptedEmpty, stepWait, "cannot show"},
 		{"accept: all empty", acceptedEmpty, acceptedEmpty, acceptedEmpty, stepWait, "restore a backup"},
 		{"accept: forked in one term", accepted(8), acceptedIn(6, 9), acceptedEmpty, stepWait, "may each have writes"},
 		{"accept: a list from when it was alone", both(accepted(9), lists("a")), nil, nil, stepWait, `["b" "c"]`},

@@ -32,9 +32,10 @@ func (s NodeStatus) disk() rollcall.Disk {
 	return rollcall.Disk{Cluster: s.Origin, History: s.history()}
 }
 
-// requireCovered refuses to put the best disk in the place of another founder's, unless it has all of that one's writes.
+// requireCovered refuses to put the best disk in another founder's place, unless it has all of that one's writes.
 func requireCovered(best, other NodeStatus) error {
 	rank := rollcall.RankOf(best.disk(), other.disk(), best.Kin[other.ID])
+	endAlike := best.Contents.Index == other.Contents.Index && best.Contents.Term == other.Contents.Term
 	switch {
 	case rank == rollcall.OtherCluster:
 		return notYetf("%q has the data of cluster %x at revision %d, and %q that of cluster %x at revision %d: "+
@@ -50,8 +51,7 @@ func requireCovered(best, other NodeStatus) error {
 		return notYetf("%q is at revision %d, and %q %s: "+
 			"move away the data directory of %[1]q, and accept an empty one in its place",
 			other.Name, other.Revision, best.Name, compactedPast)
-	case rank != rollcall.Covered, best.Contents.Index == other.Contents.Index && best.Contents.Term == other.Contents.Term:
-		// The second case is of two files that end at one entry, and yet differ.
+	case rank != rollcall.Covered, endAlike: // two files that end at one entry should not differ
 		return notYetf("%q at revision %d and %q at revision %d may each have writes that the other lacks: "+
 			"move away the data directory that you do not want, and accept an empty one in its place",
 			best.Name, best.Revision, other.Name, other.Revision)

@@ -56,7 +56,10 @@ func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
 	}
 	s.logger.Info("joining as a learner", "cluster", hexID(consent.Cluster), "member", hexID(consent.Member))
 	return s.store.UpdateIdentity(func(id *datadir.Identity) {
-		*id = datadir.Identity{Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since, Members: consent.Members, Admitted: consent.History}
+		*id = datadir.Identity{
+			Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since,
+			Members: consent.Members, Admitted: consent.History,
+		}
 	})
 }
 

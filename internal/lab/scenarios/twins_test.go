@@ -20,10 +20,15 @@ import (
 // cloneDisk copies a running node's disk as a machine image would, so that its log passes for the original.
 func (s *stage) cloneDisk(from, to *node) {
 	s.t.Helper()
-	const inodeAt, birthAt, checksumAt = 24, 32, 508
 	from.Pause()
 	defer from.Resume()
-	s.must(os.CopyFS(to.DataDir, os.DirFS(from.DataDir)))
+	s.cloneImage(from.DataDir, to)
+}
+
+func (s *stage) cloneImage(image string, to *node) {
+	s.t.Helper()
+	const inodeAt, birthAt, checksumAt = 24, 32, 508
+	s.must(os.CopyFS(to.DataDir, os.DirFS(image)))
 	for _, path := range s.segments(to) {
 		file, err := vfs.Open(path)
 		s.must(err)

@@ -18,3 +18,6 @@ By the third voter's old list, the moved voter was an idle copy, so the stale or
 **Left to try.** Displace a process only if its log and term are not ahead of the other's.
 
 **Test.** `TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` (lab/scenarios) is expected to fail.
+
+**The advice was wrong too.** The manual said to run `swapline resume`, which goes on from the copy and drops what only the original has. It now says to run `swapline accept`, which takes up the disk that was set aside.
+`TestAcceptKeepsTheWritesOfADiskThatGaveWayToItsCopy` follows those steps.

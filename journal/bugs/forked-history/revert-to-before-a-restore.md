@@ -1,6 +1,6 @@
 # Voters that were reverted to before a restore served on beside its read replica
 
-**Status:** open in part. See the [known issue](../../../docs/known-issues.md).
+**Status:** replaced by [each founding's list](../../decisions/membership/listing-replaced-clusters.md), which ends what is left below.
 
 **Found by** a model-run test of the operator's tools. The voters logged only that a peer belonged to another cluster, and answered without the write that the peer had.
 
@@ -13,6 +13,6 @@
 **What is left.** The earlier cluster may itself come from a restore. Then it looks like the next restore, and the read replica follows it. Nor is it contested if it was founded before 9055fe2, or its founders have been replaced.
 Ordering the two by their first revisions or times would strand read replicas after a restore under a wrong clock. **Not tried:** each founding could list the clusters that it replaces.
 
-**Test.** `TestVotersThatAreRevertedToBeforeARestoreRefuseClients`. `TestVotersThatAreRevertedToAnEarlierRestoreRefuseClients` is expected to fail.
+**Test.** `TestVotersThatAreRevertedToBeforeARestoreRefuseClients`.
 
 A model-run test of this fix found that the message reads backwards when a restore is abandoned: it calls the restored cluster the earlier one. A last sentence now says so. A message of its own would be clearer.

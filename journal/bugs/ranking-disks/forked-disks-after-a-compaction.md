@@ -1,6 +1,6 @@
 # `accept` ranked forked disks by length after a compaction
 
-**Status:** open in part. [A forced promotion](promotion-ranks-forked-disks-by-length.md) has its own fix.
+**Status:** fixed. [A forced promotion](promotion-ranks-forked-disks-by-length.md) has its own fix.
 
 **Found by** a model's reading, and shown in a test of two disks.
 
@@ -17,7 +17,11 @@ An idle time then hides nothing. If the digests are compacted away, the voters w
 
 **Cost.** A recovery takes one more step if a disk was away past a compaction, though that disk is nearly always sound.
 
-**Open.** Length still decides among the disks of one directory, and beside a replica on f7ed10af or a disk that a read replica has set aside. None of those comes with a milestone.
+**The first fix was partial.** Length still decided among the disks of one directory, and for a disk that a read replica had set aside: neither came with a milestone.
+Reading the code for those showed two more guesses. A milestone says nothing of writes that are only in a crashed replica's log. And if the epochs did not overlap, the later term won.
 
-**Tests.** `TestAcceptedDisksThatForkedBeforeACompactionAreNotRankedByLength` and `TestAcceptedDisksThatForkedBeforeAnIdleTimeAreNotRankedByLength` (join) failed without the fix.
-`TestFoundersAskBeforeTheyDropADiskThatIsTooOldToCompare` takes the messages' advice on real processes. `TestADiskWithNoMilestoneThatForkedBeforeACompactionIsNotRankedByLength` is expected to fail.
+**The second fix.** One function, `rollcall.RankOf`, now ranks for founders, claims, the disks of one directory and a forced promotion. Milestones are read from closed files too. Whatever cannot be shown is `Unproven`, and waits for the operator.
+A sound disk now costs that step in two more cases: it has missed over 1,024 elections, or it crashed with unapplied entries in a stretch of which the best disk keeps no digests.
+
+**Tests.** In `join`: `TestAcceptedDisksThatForkedBeforeACompactionAreNotRankedByLength`, `TestASetAsideDiskIsNotRankedByLength`, `TestWritesThatOnlyALogHasAreNotRankedByLength` and `TestDisksOfOneDirectoryThatForkedBeforeACompactionAreNotRankedByLength`.
+`TestFoundersAskBeforeTheyDropADiskThatIsTooOldToCompare` takes the messages' advice on real processes.

@@ -1,6 +1,6 @@
 # Which cluster a read replica follows
 
-**Status:** current.
+**Status:** replaced in part by [each founding's list](listing-replaced-clusters.md). Names and addresses are still needed, but no longer suffice.
 
 ## The problem
 

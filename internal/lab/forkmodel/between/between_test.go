@@ -7,13 +7,12 @@ import (
 )
 
 var (
+	small = Budget{Writes: 1, Foundings: 2, Reverts: 2, Resumes: 1}
 	quick = map[string]Scenario{
-		"two restores and two reverts": {Budget: Budget{Writes: 1, Foundings: 2, Reverts: 2, Resumes: 1}},
+		"two restores and two reverts": {Budget: small},
 		"three restores":               {Budget: Budget{Writes: 1, Foundings: 3, Reverts: 1}},
-		"older releases":               {Budget: Budget{Writes: 1, Foundings: 2, Reverts: 2, Resumes: 1}, OlderReleases: true},
-		"forgotten epochs": {
-			Budget: Budget{Writes: 1, Foundings: 2, Reverts: 2, Resumes: 1}, OlderReleases: true, Forgetful: true,
-		},
+		"older releases":               {Budget: small, OlderReleases: true},
+		"forgotten epochs":             {Budget: small, OlderReleases: true, Forgetful: true},
 	}
 	large = Budget{Writes: 2, Foundings: 3, Reverts: 2, Resumes: 2}
 	full  = map[string]Scenario{

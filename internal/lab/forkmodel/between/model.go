@@ -119,12 +119,15 @@ func (m *model) foundings(from *state, data id, visit func(*state, step)) {
 
 func (m *model) meet(s *state, reader int) {
 	voters := &s.images[s.voters]
-	if s.readers[reader] == none || voters.past.has(s.readers[reader]) && s.images[s.readers[reader]].cluster == voters.cluster {
+	if s.readers[reader] == none {
 		s.readers[reader] = s.voters
 		return
 	}
 	file := &s.images[s.readers[reader]]
 	if file.cluster == voters.cluster {
+		if voters.past.has(s.readers[reader]) {
+			s.readers[reader] = s.voters
+		}
 		return
 	}
 	decided := m.judge(file, voters)

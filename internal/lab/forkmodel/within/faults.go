@@ -50,7 +50,7 @@ func (m *model) revert(s *state, i int, last, commit entryID, how Revert) {
 }
 
 // noteIfAllForgot is called as voters go on together. The run leaves the fault model if none of them remembers some
-// committed entry, or an election in which an outsider took part. Nothing that they can ask tells that from a power cut.
+// committed entry, or an election in which an outsider took part. To them, that looks like a power cut.
 func (m *model) noteIfAllForgot(s *state, voters group) {
 	if s.left.Reverts == m.Budget.Reverts {
 		return // with no revert, raft has no excuse

@@ -58,7 +58,8 @@ func (m *model) leadsWithout(s *state, leader, other *replica) bool {
 	return s.tree[other.last].term == leader.term && !m.has(s, leader.last, other.last)
 }
 
-// takeCommit is the rest of rule 2. Without it, a leader that was reverted with its memory reads below what it once committed.
+// takeCommit is the rest of rule 2.
+// Without it, a leader that was reverted with its memory reads below what it once committed.
 func (m *model) takeCommit(s *state, leader, other *replica) {
 	if !leader.leads || m.bug == ALeaderKeepsALowerCommit {
 		return

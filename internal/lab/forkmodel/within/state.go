@@ -70,7 +70,8 @@ type replica struct {
 	// marks has the epochs that it knows to be in conflict.
 	marks entrySet
 
-	// No rule reads these two. dropped is the commit of a disk that gave way, and met the last conflicting commit that it saw.
+	// No rule reads these two. dropped is the commit of a disk that gave way,
+	// and met the last conflicting commit that it saw.
 	dropped, met entryID
 }
 

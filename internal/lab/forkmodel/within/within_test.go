@@ -30,16 +30,18 @@ func (s Scenario) withReadReplica() Scenario {
 }
 
 var full = map[string]Scenario{
-	"three":   voters(3, unseenReverts, Budget{Elections: 2, Writes: 1, Choices: 1, Reverts: 2}),
-	"crash":   voters(3, anyRevert, Budget{Elections: 2, Writes: 1, Choices: 1, Restarts: 2, Reverts: 1}),
-	"empty":   voters(3, withinTheModel, Budget{Elections: 2, Writes: 1, Restarts: 1, Reverts: 2}),
-	"five":    voters(5, withReboot, Budget{Elections: 2, Reverts: 3}),
-	"reader":  voters(3, unseenReverts, Budget{Elections: 1, Writes: 1, Choices: 1, Reverts: 2}).withReadReplica(),
-	"all":     voters(3, withReboot, Budget{Elections: 1, Writes: 1, Choices: 1, Reverts: 3}).withReadReplica(),
-	"grow":    voters(1, anyRevert, Budget{Elections: 1, Writes: 1, Changes: 2, Choices: 1, Restarts: 1, Reverts: 1}).withSpares(2),
+	"three":  voters(3, unseenReverts, Budget{Elections: 2, Writes: 1, Choices: 1, Reverts: 2}),
+	"crash":  voters(3, anyRevert, Budget{Elections: 2, Writes: 1, Choices: 1, Restarts: 2, Reverts: 1}),
+	"empty":  voters(3, withinTheModel, Budget{Elections: 2, Writes: 1, Restarts: 1, Reverts: 2}),
+	"five":   voters(5, withReboot, Budget{Elections: 2, Reverts: 3}),
+	"reader": voters(3, unseenReverts, Budget{Elections: 1, Writes: 1, Choices: 1, Reverts: 2}).withReadReplica(),
+	"all":    voters(3, withReboot, Budget{Elections: 1, Writes: 1, Choices: 1, Reverts: 3}).withReadReplica(),
+	"grow": voters(1, anyRevert,
+		Budget{Elections: 1, Writes: 1, Changes: 2, Choices: 1, Restarts: 1, Reverts: 1}).withSpares(2),
 	"replace": voters(3, withReboot, Budget{Elections: 1, Changes: 2, Reverts: 2}).withSpares(1),
 	"change":  voters(3, unseenReverts, Budget{Elections: 1, Changes: 1, Choices: 1, Reverts: 2}).withSpares(1),
-	"twice":   voters(1, unseenReverts, Budget{Elections: 1, Writes: 3, Choices: 2, Reverts: 2}).withSpares(1).withReadReplica(),
+	"twice": voters(1, unseenReverts,
+		Budget{Elections: 1, Writes: 3, Choices: 2, Reverts: 2}).withSpares(1).withReadReplica(),
 }
 
 // Each planted bug shows in one of these, and all checks hold there without it.
