@@ -4,10 +4,10 @@ package scenarios
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
-	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/datadir"
 )
 
@@ -31,14 +31,6 @@ func (s *stage) followAndStop(voter, reader *node, value string) {
 	s.must(reader.Terminate(s.within(patience)))
 }
 
-func (s *stage) rollBackTo(disk *torture.Disk, voter *node, saved string) {
-	s.t.Helper()
-	voter.Kill()
-	s.must(disk.RollBack())
-	s.run(voter)
-	s.expect("saved", saved, voter)
-}
-
 // expectStopBy starts a replica of another cluster, which must stop the voters and keep its own disk.
 func (s *stage) expectStopBy(rival *node, voters ...*node) {
 	s.t.Helper()
@@ -58,14 +50,18 @@ func (s *stage) expectStopBy(rival *node, voters ...*node) {
 }
 
 // revertPastARestore restores a sole voter, has a read replica follow it, and takes the voter back to before that.
-// It returns the read replica, which has stopped the voter, and the voter's disk from after the restore.
-func (s *stage) revertPastARestore(voter *node) (reader *node, restored *torture.Disk) {
+// It returns the read replica, which has stopped the voter, and where the restored data directory went.
+func (s *stage) revertPastARestore(voter *node) (reader *node, restored string) {
 	reader = s.addOutpost()
 	earlier := s.picture(voter)
 	s.restoreAll(s.saveBackup(voter), voter)
 	s.followAndStop(voter, reader, "after the restore")
-	restored = s.picture(voter)
-	s.rollBackTo(earlier, voter, "yes")
+	voter.Kill()
+	restored = voter.DataDir + ".restored"
+	s.must(os.Rename(voter.DataDir, restored))
+	s.must(earlier.RollBack())
+	s.run(voter)
+	s.expect("saved", "yes", voter)
 	s.expectStopBy(reader, voter)
 	return reader, restored
 }
@@ -103,7 +99,11 @@ func TestAClusterThatWasChosenAgainDoesNotGiveWayToItsFormerSuccessor(t *testing
 	reader, restored := s.revertPastARestore(voter)
 	s.resume(voter)
 	s.followAndStop(voter, reader, "after the choice")
-	s.rollBackTo(restored, voter, "after the restore")
+	voter.Kill()
+	s.must(os.RemoveAll(voter.DataDir))
+	s.must(os.Rename(restored, voter.DataDir))
+	s.run(voter)
+	s.expect("saved", "after the restore", voter)
 	s.expectStopBy(reader, voter)
 }
 
