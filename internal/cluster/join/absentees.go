@@ -86,15 +86,6 @@ func (r roll) missing(founders []rollcall.Answer) map[string]rollcall.Standing {
 	return missing
 }
 
-// leftOut names the members that are missing whatever disks the other founders have.
-func (s situation) leftOut() []string {
-	founders := []rollcall.Answer{{Owner: s.owner(), Shows: rollcall.Heard}}
-	for _, place := range asMembers(s.founders()) {
-		founders = append(founders, rollcall.Answer{Place: place, Shows: rollcall.Replaced})
-	}
-	return slices.Sorted(maps.Keys(s.roll().missing(founders)))
-}
-
 // owner returns the replica whose disk this founder has, or has set aside for a better one.
 // If the disk has no record of that, as when an earlier release accepted it, the settings must tell.
 func (s situation) owner() state.Member {

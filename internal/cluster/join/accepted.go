@@ -65,10 +65,8 @@ func (s NodeStatus) answerAt(urls []string) rollcall.Answer {
 
 // requireMembers refuses to found from this disk unless the founders account for each member that it lists.
 func (s NodeStatus) requireMembers(founders []rollcall.Answer) error {
-	missing, leftOut := s.Roll.missing(founders), s.LeftOut
-	if s.Roll != nil {
-		leftOut = slices.Sorted(maps.Keys(missing))
-	}
+	missing := s.Roll.missing(founders)
+	leftOut := slices.Sorted(maps.Keys(missing))
 	for _, name := range leftOut {
 		if standing := missing[name]; standing != rollcall.Silent {
 			return notYetf("the member %q may have writes that %q lacks, and %v. Accept its own disk, and start it on that. "+

@@ -22,7 +22,6 @@ import (
 )
 
 // Claim is the word of a replica that is no founder: its disk has this History of its Cluster, and its file this Revision.
-// The third release sends only Last, Revision and Replica, and only to disks of its own cluster.
 type Claim struct {
 	Last     struct{ Index, Term uint64 }
 	Revision int64
@@ -33,7 +32,7 @@ type Claim struct {
 	Store   state.StoreID `json:",omitempty"`
 	Cluster uint64        `json:",omitempty"`
 	History epoch.History `json:",omitzero"`
-	// Milestone is that of its file, if that is open. The fourth release sends none.
+	// Milestone is that of its file, if that can be read.
 	Milestone state.Milestone `json:",omitzero"`
 	Lineage   state.Lineage   `json:",omitzero"`
 	// Unapplied counts the entries that only its log has.
@@ -59,7 +58,7 @@ type listing struct {
 	ReadReplicas []state.ReadReplica
 }
 
-// withListing is the request for a claim with its Listing. The fourth release ignores it.
+// withListing is the request for a claim with its Listing.
 const withListing = "listing"
 
 func (c Claim) history() epoch.History {

@@ -174,7 +174,7 @@ func (s *starter) HearContest(body []byte) error {
 		}
 		return nil
 	}
-	if s.situation().nodeStatus().disowns(got.Store) { // the third release calls regardless
+	if s.situation().nodeStatus().disowns(got.Store) {
 		return nil
 	}
 	if s.survivor.Swap(&got.Survivor) == nil && id.Cluster == 0 {

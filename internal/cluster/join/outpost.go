@@ -144,7 +144,7 @@ func (o *Outpost) standsAsAccepted() bool {
 	return o.store.Identity().AcceptedAt == o.store.Applier.Applied()
 }
 
-// claim tells accepted disks what this read replica has. Those of earlier releases hear it only if it was accepted too.
+// claim tells accepted disks what this read replica has. Those of a promotion hear it only if it was accepted too.
 func (o *Outpost) claim(ctx context.Context, answers []answer) {
 	if o.store.Partial() || !slices.ContainsFunc(answers, func(a answer) bool { return a.Accepted }) {
 		return

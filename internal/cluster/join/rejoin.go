@@ -41,7 +41,7 @@ func (a Application) RequireBuildFor(version compat.Version) error {
 type Admission struct {
 	Cluster, Member, Since uint64
 	Members                []state.Member
-	// History is what the leader has committed. The third release sends none.
+	// History is what the leader has committed.
 	History epoch.History `json:",omitzero"`
 }
 

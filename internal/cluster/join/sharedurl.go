@@ -31,7 +31,7 @@ func (c *claims) note(url string, claim Claim, asked bool) {
 	}
 }
 
-// sameDisk reports whether a later claim takes this one's place. The fifth release sends no ID, and copies
+// sameDisk reports whether a later claim takes this one's place. Release 5 sends no ID, and copies
 // of one image have the same. So a disk that seems to have gone back in its cluster counts as another.
 func (c Claim) sameDisk(later Claim) bool {
 	wentBack := c.Cluster == later.Cluster && 0 < later.Last.Index && later.Last.Index < c.Last.Index
