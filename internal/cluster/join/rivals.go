@@ -2,7 +2,7 @@ package join
 
 // Voters that are rolled back to before a restore serve an earlier cluster of the store, without the writes since.
 // A replica of the later cluster finds them in its voters' places. If they do not list its cluster as replaced,
-// it stops them until an operator has chosen. It has no majority itself then, so neither side serves.
+// it stops them until an operator has chosen.
 //
 // Founders therefore list the cluster of each read replica that they hear, which tells them while they listen.
 
@@ -36,25 +36,32 @@ func (a answer) succession(store state.StoreID, own state.Lineage) state.Success
 	return own.Towards(theirs)
 }
 
-// rivalsAmong returns the answers of each cluster that does not list this one, and has the names and
-// addresses of at least half of its voters. Fewer may be single disks that are out of date.
+// rivalsAmong returns the answers of each cluster that does not list this one, and has taken its voters' names and
+// addresses: at least half of them, or enough for a majority of its own. Fewer may be disks that are out of date.
 func rivalsAmong(answers []answer, store state.StoreID, own state.Lineage, voters []state.Member) []answer {
-	places, unlisting := map[uint64]map[string]bool{}, map[uint64]bool{}
+	rivals := map[uint64]bool{}
 	for _, a := range answers {
-		if places[a.Cluster] == nil {
-			places[a.Cluster] = map[string]bool{}
+		if a.succession(store, own) != state.Rivals {
+			continue
 		}
-		for _, m := range a.placesOf([]state.Member{{Name: a.Name, PeerURLs: []string{a.url}}}, voters) {
-			places[a.Cluster][m.Name] = true
-		}
-		if a.succession(store, own) == state.Rivals {
-			unlisting[a.Cluster] = true
+		taken := placesTaken(answersOf(a.Cluster, answers), voters)
+		theirVoters := Roster{Members: a.Members}.voters()
+		if taken > 0 && (2*taken >= len(voters) || 2*taken > len(theirVoters)) {
+			rivals[a.Cluster] = true
 		}
 	}
-	return those(answers, func(a answer) bool {
-		taken := len(places[a.Cluster])
-		return unlisting[a.Cluster] && taken > 0 && 2*taken >= len(voters)
-	})
+	return those(answers, func(a answer) bool { return rivals[a.Cluster] })
+}
+
+// placesTaken counts the voters at whose address one of these replicas has answered, under that voter's name.
+func placesTaken(answers []answer, voters []state.Member) int {
+	names := map[string]bool{}
+	for _, a := range answers {
+		for _, m := range a.placesOf([]state.Member{{Name: a.Name, PeerURLs: []string{a.url}}}, voters) {
+			names[m.Name] = true
+		}
+	}
+	return len(names)
 }
 
 // stopRivals tells each rival among these answers of this disk. It returns the answers of the clusters

@@ -161,3 +161,27 @@ func TestAVoterOfARestoredClusterStopsAMajorityThatWasRevertedToBeforeIt(t *test
 	s.run(reverted...)
 	s.expectStopBy(sound, reverted...)
 }
+
+// Promises: fork-8.
+func TestAVoterThatIsRevertedToAnEarlierClusterOfItsOwnIsStopped(t *testing.T) {
+	s := start(t, 3)
+	voters, alone := s.Voters(), s.Node(0)
+	s.put(alone, "saved", "yes")
+	backup := s.saveBackup(alone)
+	s.wipe(voters...)
+	s.restore(alone, backup)
+	s.runWith(foundersFlag(alone), alone)
+	s.expect("saved", "yes", alone)
+	backup = s.saveBackup(alone)
+	earlier := s.stopAndSave(alone)[0]
+	s.restoreAll(backup, voters...)
+	s.put(voters[1], "saved", "after the restore")
+	s.converged(voters...)
+
+	alone.Kill()
+	s.must(earlier.RollBack())
+	s.runWith(foundersFlag(alone), alone)
+	s.awaitIdentity(alone, func(id datadir.Identity) bool { return len(id.Marks) > 0 })
+	s.serveNothing(alone)
+	s.expect("saved", "after the restore", voters[1:]...)
+}

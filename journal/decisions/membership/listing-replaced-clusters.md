@@ -19,8 +19,9 @@ But voters that are rolled back to an earlier restore look just like that. The r
 ## The rule
 
 The list is in the storage file (`state/lineage.go`), so backups, new members and partial replicas have it. A founding lists its data's cluster, that of each read replica that it hears, and all that those list.
-A read replica gives way only to a cluster that lists its own. Any replica stops a cluster of its store that does not, if that has the names and addresses of at least half of its voters.
+A read replica gives way only to a cluster that lists its own. Any replica stops a cluster of its store that does not, if that has the names and addresses of at least half of its voters, or enough of them for a majority of its own.
 The stop is a mark, as at a fork, so `swapline resume` ends it. The replica that shows it needs no mark: with half of its voters' places taken, its own cluster has no majority.
+The second case is of a voter that is rolled back to when it was an earlier cluster's only one. The later cluster has its majority and every write then, and goes on.
 
 ## What the model changed
 
@@ -49,5 +50,4 @@ The model of the other four rules was rewritten for reading at the same time. FU
 
 ## Not built
 
-Stopping a cluster that is known to have been replaced, though it has under half of the places. That would catch one voter that is rolled back to when it was an earlier cluster's only voter.
-But a forgotten read replica of a rehearsal could then stop the live store once a single voter moved to one of the rehearsal's machines. Such a voter is still stopped if its cluster was the store's first.
+Stopping a cluster that is known to have been replaced, on the evidence of one place. A forgotten read replica of a rehearsal could then stop the live store, once a single voter had moved to one of the rehearsal's machines.
