@@ -2,7 +2,7 @@
 //
 // Raft is safe only if no voter forgets. A disk that is reverted to a snapshot does forget, and voters can then
 // commit a second history. Tests on real processes try the faults that someone has thought of. These models try
-// every order of faults within a budget, against the five rules of docs/internals/disks.md:
+// every order of faults within a budget, against the rules of docs/internals/disks.md:
 //
 //  1. An election takes a majority of proven voters, or all voters.
 //  2. One test says whether two replicas conflict.
@@ -18,7 +18,8 @@
 //
 //	go test ./internal/lab/forkmodel/...                 # small scenarios and all planted bugs, in seconds
 //	go test ./internal/lab/forkmodel/within -v -run Bug  # prints the run that exposes each bug
-//	go test ./internal/lab/forkmodel/{within,between} -run EveryRun -v -timeout 1h -full
+//	go test ./internal/lab/forkmodel/{within,between} -run EveryRun -v -parallel 1 -timeout 1h -full
 //
-// The full search takes about ten minutes of one core. One more step in a budget can take ten times as long.
+// The full search takes about 20 minutes of one core, and some gigabytes.
+// One more step in a budget can take ten times as long.
 package forkmodel

@@ -33,9 +33,9 @@ The second case is of a voter that is rolled back to when it was an earlier clus
 | An older release's cluster has an empty list | A later restore is stopped for no reason, by a read replica that no list could have named | Only a cluster with a list, or one whose epochs show that it came from the other, stops that |
 | Or it counts as having replaced all, as before | A read replica drops writes | Its epochs and forced promotions stand in for the list. If they show nothing, the read replica waits and keeps its file |
 
-All 11 planted bugs are caught. With 2 writes, 3 foundings, 2 rollbacks and 2 resumes, the checks hold in FULL_BETWEEN.
+All 11 planted bugs are caught. With 2 writes, 3 foundings, 2 rollbacks and 2 resumes, the checks hold in all 452 million states of three scenarios.
 
-The model of the other four rules was rewritten for reading at the same time. FULL_WITHIN
+The model of the other four rules was rewritten for reading at the same time. Each of its ten scenarios has exactly as many states as before, 67 million in all. Seven smaller ones, of 330,000 states together, expose all 17 of its planted bugs and run with the unit tests.
 
 ## Costs
 
