@@ -26,6 +26,8 @@ const callsPerListening = 4
 type Outpost struct {
 	// Current reports whether it follows its cluster, and Orphaned whether it finds no trace of that.
 	Current, Orphaned func() bool
+	// HasUpstream is false as soon as it has lost that. It is not orphaned while its voters seem to be electing a leader.
+	HasUpstream func() bool
 	// KeepsUpstream returns at once if it has no upstream, and otherwise when that may have changed or ctx ends.
 	KeepsUpstream func(ctx context.Context)
 
@@ -56,7 +58,7 @@ func (o *Outpost) Run(ctx context.Context) {
 		case !blank && (o.Orphaned() || o.standsAsAccepted() && !o.Current()): // accepted disks look like voters without a leader
 			o.object(ctx)
 			pause = listeningPeriod(o.othersURLs(nil, o.voters())) / callsPerListening
-		case blank, !met && !o.Current(): // its voters may have been accepted, and know nothing of it
+		case blank, !o.HasUpstream(), !met && !o.Current(): // its voters may be recovering, and know nothing of it
 			answers := o.askVoters(ctx)
 			o.introduce(ctx, answers)
 			o.claim(ctx, answers)

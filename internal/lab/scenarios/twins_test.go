@@ -90,6 +90,7 @@ func TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff(t *testing.T) {
 	s.resume(third)
 	s.expect("saved", "yes", mistaken, third)
 	s.rotateVolumes(original, mistaken)
+	s.resumeIfAsked(third) // each volume has left its counter behind, and one holds no member
 	s.whole(s.Nodes()...)
 	s.expect("saved", "yes", s.Nodes()...)
 }

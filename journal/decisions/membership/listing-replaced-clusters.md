@@ -37,6 +37,11 @@ All 11 planted bugs are caught. With 2 writes, 3 foundings, 2 rollbacks and 2 re
 
 The model of the other four rules was rewritten for reading at the same time. Each of its ten scenarios has exactly as many states as before, 67 million in all. Seven smaller ones, of 330,000 states together, expose all 17 of its planted bugs and run with the unit tests.
 
+## A race that the model could not show
+
+At first a read replica told founders of its cluster only once it counted as orphaned. But one that has just seen its voters without a leader waits some seconds for their election.
+A quick restore was then founded without it, and stopped by it: 1 run in 10 of `TestASecondRestoreOfOneBackupReplacesTheReadReplicasThatItHears` on busy cores. It now calls whenever it has no upstream.
+
 ## Costs
 
 - Restore a backup from before an earlier restore while a read replica is down, and that replica stops the new cluster when it returns. It takes one `resume`. Nothing tells this from a rollback.
