@@ -91,6 +91,7 @@ func (s *stage) timeToLive(n *node, id int64) (seconds int64) {
 	return seconds
 }
 
+// Promises: lease-14.
 func TestTimeToLiveHoldsUnderTheNextLeader(t *testing.T) {
 	const id, ttl = 1, 600
 	s := startTroubled(t, cluster.Options{Size: 3})
@@ -209,6 +210,8 @@ func TestMassExpirySparesLiveLeases(t *testing.T) {
 }
 
 // Its timers have stood still, and it finds the calls in its socket before it hears of its successor.
+//
+// Promises: lease-14.
 func TestPausedLeaderOverstatesNoTimeToLive(t *testing.T) {
 	const id, ttl, paused = 1, 600, 6
 	s := start(t, 3)

@@ -12,6 +12,8 @@ import (
 )
 
 // Release 5 gives its timers one at a time. The leader has applied the grants late, so its own overstate.
+//
+// Promises: lease-14.
 func TestTimeToLiveGoesByTheTimersOfRelease5(t *testing.T) {
 	const leases, ttl = 50, 600
 	m := startReleased(t, 3)

@@ -56,6 +56,7 @@ func TestPollsOfTimeToLiveShareTheirCallsToTheLeader(t *testing.T) {
 	}
 }
 
+// Promises: lease-14.
 func TestTimeToLiveHoldsUnderAVoterThatWasOutOfReach(t *testing.T) {
 	const id, ttl, delay = 1, 600, 5
 	s := startTroubled(t, cluster.Options{Size: 3})

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,7 +24,7 @@ func TestBacklogOfQuickEntriesEndsOnlyAbandonedLeases(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, began := statetest.New(t), time.Now()
 		var proposed [3]atomic.Bool
-		redials := NewRedials(func() bool { return true }, new(serviceRecord), slog.New(slog.DiscardHandler))
+		redials := newRedials(store, func() bool { return true }, new(serviceRecord))
 		timers := NewTimers(TimerOptions{
 			Redials:       redials,
 			Pin:           store.Pin,

@@ -64,17 +64,18 @@ func (h holder) patience() time.Duration {
 }
 
 // holderAfter needs t.mu. A lease that comes from the file has not been renewed.
-func (t *Timers) holderAfter(change state.LeaseChange, now time.Duration, renewed bool) holder {
+// last is the lease's timer so far, or the zero timer.
+func (t *Timers) holderAfter(change state.LeaseChange, last timer, now time.Duration, renewed bool) holder {
 	if t.opts.AutoHold == 0 || change.TTL > math.MaxUint16 {
 		return holder{}
 	}
 	h := holder{client: change.Client, ttl: uint16(change.TTL), back: renewed && t.hold.Held(), filed: !renewed}
-	last, ok := t.running.get(change.ID)
-	if ok && !h.back {
+	wasTimed := last.ID != 0
+	if wasTimed && !h.back {
 		h.period = uint32(max(now-last.heard(), 0).Milliseconds())
 	}
 	if renewed {
-		if ok && last.holder.client != h.client {
+		if wasTimed && last.holder.client != h.client {
 			t.noteDeparture(last.holder.client)
 		}
 		delete(t.former, h.client)

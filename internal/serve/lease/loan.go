@@ -178,12 +178,14 @@ const (
 	formerField
 	longestRedialField
 	redialField
+	redialIndexField
 )
 
 func (l loan) encode() []byte {
 	b := schema.AppendUintField(schema.AppendUintField(nil, appliedField, l.applied), restField, l.rest)
 	b = schema.AppendUintField(b, longestRedialField, uint64(l.redials.longest))
 	b = schema.AppendUintField(b, redialField, uint64(l.redials.left))
+	b = schema.AppendUintField(b, redialIndexField, l.redials.index)
 	for _, one := range l.timers {
 		switch b = schema.AppendUintField(b, idField, uint64(one.id)); {
 		case one.client == 0:
@@ -210,6 +212,8 @@ func decodeLoan(b []byte) (l loan, _ error) {
 			l.redials.longest = time.Duration(f.Uint)
 		case redialField:
 			l.redials.left = time.Duration(f.Uint)
+		case redialIndexField:
+			l.redials.index = f.Uint
 		case idField:
 			next = lentTimer{id: int64(f.Uint)}
 		case clientField:

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/swapline/swapline/internal/state/statetest"
 )
 
 type serviceRecord struct{ served atomic.Pointer[time.Time] }
@@ -22,6 +24,17 @@ func (r *serviceRecord) NoteServed(at time.Time) error {
 	return nil
 }
 
+func newRedials(store *statetest.Store, serving func() bool, record ServiceRecord) *Redials {
+	lastIndex := func() uint64 {
+		view := store.Pin()
+		defer view.Release()
+		return view.Mark().Index
+	}
+	return NewRedials(RedialOptions{
+		Serving: serving, KnowsLeader: serving, LastIndex: lastIndex, Record: record, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
 func (f *fixture) outage(length time.Duration) {
 	f.leaderless.Store(true)
 	time.Sleep(length)
@@ -32,7 +45,7 @@ func (f *fixture) outage(length time.Duration) {
 func (f *fixture) restartedAfter(down time.Duration) *Redials {
 	f.leaderless.Store(true) // the old one records nothing more
 	time.Sleep(down)
-	return NewRedials(func() bool { return true }, &f.record, slog.New(slog.DiscardHandler))
+	return newRedials(f.Store, func() bool { return true }, &f.record)
 }
 
 func (f *fixture) expectWait(r *Redials, want time.Duration) {
@@ -56,6 +69,26 @@ func TestLeasesWaitForAboutAsLongAsAnOutageLasted(t *testing.T) {
 			f.expectEndAfter(wait + redialMargin)
 		})
 	}
+}
+
+func TestALeaseThatIsGrantedAfterAnOutageDoesNotWait(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		time.Sleep(time.Second)
+		f.outage(time.Hour)
+		f.grant(1, 5)
+		f.renew(1)
+		f.expectEndAfter(5 * time.Second)
+	})
+}
+
+func TestARenewalThatMayBeFromBeforeAnOutageEndsNoWait(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.grant(1, 5)
+		time.Sleep(time.Second)
+		f.outage(time.Minute)
+		f.renew(1)
+		f.expectEndAfter(time.Minute + redialMargin)
+	})
 }
 
 func TestALeaseAgesWhileClientsDialAgain(t *testing.T) {
@@ -120,7 +153,7 @@ func TestAnOutageIsForgottenOnceClientsHaveHadTheirTime(t *testing.T) {
 
 // Promises: lease-12.
 func TestAMemberThatWasAwayTakesTheLeadersWait(t *testing.T) {
-	for _, leaders := range []redialWait{{}, {longest: time.Minute, left: 30 * time.Second}} {
+	for _, leaders := range []redialWait{{}, {longest: time.Minute, left: 30 * time.Second, index: 7}} {
 		withTimers(t, func(f *fixture) {
 			time.Sleep(time.Minute)
 			f.follower.Store(true)

@@ -12,6 +12,7 @@ type timer struct {
 	deadline time.Duration // on the lease clock
 	era      uint32        // in which it started
 	holder   holder
+	granted  uint64 // the index of the grant, or zero if this member has not applied that
 }
 
 // A table has a timer for each lease, in no order. Every replica's applier restarts
@@ -55,14 +56,26 @@ func (t *table) remove(id int64) {
 	delete(t.places, id)
 }
 
-// upTo returns up to so many of the timers whose deadlines are no later than last.
-func (t *table) upTo(last time.Duration, most int) (due []timer) {
-	if last < t.soonest {
+// A dueTest says which timers have run out at one moment.
+type dueTest struct {
+	now     time.Duration
+	grace   time.Duration
+	redials redialWait
+}
+
+func (d dueTest) holdsFor(running timer) bool {
+	return running.deadline <= d.now-max(d.grace, d.redials.holdsBack(running.granted))
+}
+
+// due returns up to so many of the timers that have run out.
+func (t *table) due(test dueTest, most int) (due []timer) {
+	if test.now-test.grace < t.soonest {
 		return nil
 	}
 	soonest := time.Duration(math.MaxInt64)
 	for _, running := range t.timers {
-		if soonest = min(soonest, running.deadline); running.deadline > last {
+		soonest = min(soonest, running.deadline)
+		if !test.holdsFor(running) {
 			continue
 		}
 		if due = append(due, running); len(due) == most {

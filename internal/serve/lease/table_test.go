@@ -23,7 +23,7 @@ func TestTableAgreesWithAMap(t *testing.T) {
 			timers.remove(id)
 			delete(model, id)
 		case 1:
-			model[id] = timer{state.LeaseStamp{ID: id, Renewed: step}, at, 0, holder{}}
+			model[id] = timer{LeaseStamp: state.LeaseStamp{ID: id, Renewed: step}, deadline: at}
 			timers.set(model[id])
 		case 2:
 			if got, ok := timers.get(id); got != model[id] || ok != (model[id] != timer{}) {
@@ -31,10 +31,11 @@ func TestTableAgreesWithAMap(t *testing.T) {
 			}
 		default:
 			want := slices.DeleteFunc(slices.SortedFunc(maps.Values(model), byID), func(one timer) bool { return one.deadline > at })
-			if got := timers.upTo(at, 1); len(got) != min(len(want), 1) {
+			if got := timers.due(dueTest{now: at}, 1); len(got) != min(len(want), 1) {
 				t.Fatalf("step %d: found %v of %v", step, got, want)
 			}
-			if got := slices.SortedFunc(slices.Values(timers.upTo(at, math.MaxInt)), byID); !slices.Equal(got, want) {
+			got := slices.SortedFunc(slices.Values(timers.due(dueTest{now: at}, math.MaxInt)), byID)
+			if !slices.Equal(got, want) {
 				t.Fatalf("step %d: %v are due, want %v", step, got, want)
 			}
 		}

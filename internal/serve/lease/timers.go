@@ -203,11 +203,18 @@ func (t *Timers) restart(change state.LeaseChange, now time.Duration, renewed bo
 		t.running.remove(change.ID)
 		return
 	}
-	fresh := timer{change.LeaseStamp, deadline(change.TTL, now), t.era, t.holderAfter(change, now, renewed)}
-	if change.OnlyStamped {
-		if running, ok := t.running.get(change.ID); ok {
-			fresh.deadline, fresh.era, fresh.holder = running.deadline, running.era, running.holder
-		}
+	running, timed := t.running.get(change.ID)
+	if timed && change.OnlyStamped {
+		running.LeaseStamp = change.LeaseStamp
+		t.running.set(running)
+		return
+	}
+	fresh := timer{
+		LeaseStamp: change.LeaseStamp, deadline: deadline(change.TTL, now), era: t.era,
+		holder: t.holderAfter(change, running, now, renewed), granted: running.granted,
+	}
+	if !timed && renewed && change.Renewed != state.Unstamped { // a keep-alive leaves no stamp
+		fresh.granted = change.Renewed
 	}
 	t.running.set(fresh)
 }
@@ -351,7 +358,7 @@ func (t *Timers) now() time.Duration {
 func (t *Timers) due(at time.Duration, most int) []timer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.running.upTo(t.lastDeadline(at), most)
+	return t.running.due(t.dueAt(at), most)
 }
 
 // stillDue returns the present stamps of leases that were found due. It leaves out those
@@ -359,10 +366,10 @@ func (t *Timers) due(at time.Duration, most int) []timer {
 func (t *Timers) stillDue(at time.Duration, found []timer) (stamped, unstamped []state.LeaseStamp) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	last := t.lastDeadline(at)
+	test := t.dueAt(at)
 	for _, one := range found {
 		switch running, ok := t.running.get(one.ID); {
-		case !ok || running.deadline > last:
+		case !ok || !test.holdsFor(running):
 		case running.Renewed == state.Unstamped:
 			unstamped = append(unstamped, running.LeaseStamp)
 		default:
@@ -374,14 +381,13 @@ func (t *Timers) stillDue(at time.Duration, found []timer) (stamped, unstamped [
 	return stamped, unstamped
 }
 
-// lastDeadline returns the latest deadline that counts as passed, both at a time and now. It needs t.mu.
-func (t *Timers) lastDeadline(at time.Duration) time.Duration {
-	at = min(at, t.clock.now())
-	overdue := t.opts.Redials.current().longest
+// dueAt finds the timers that have run out, both at a time and now. It needs t.mu.
+func (t *Timers) dueAt(at time.Duration) dueTest {
+	test := dueTest{now: min(at, t.clock.now()), redials: t.opts.Redials.current()}
 	if t.opts.LateSomewhere() || time.Since(t.clock.stoppedAt) < grace {
-		overdue = max(overdue, grace)
+		test.grace = grace
 	}
-	return at - overdue
+	return test
 }
 
 func (t *Timers) count() int {

@@ -42,7 +42,7 @@ func withTimers(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Store: statetest.New(t), t: t}
 		serving := func() bool { return !f.leaderless.Load() }
-		redials := NewRedials(serving, &f.record, slog.New(slog.DiscardHandler))
+		redials := newRedials(f.Store, serving, &f.record)
 		f.timers = NewTimers(TimerOptions{
 			Redials:  redials,
 			Presence: func(context.Context) Presence { return f.attendance.Ping() },
