@@ -142,3 +142,13 @@ func TestKeepAlivesAreJudgedAsTheLogWouldAnswerThem(t *testing.T) {
 	same(t, "the TTLs", judged.TTLs, n.applyCommand(KeepAlives(all), true).TTLs)
 	same(t, "the first of them", judged.TTLs[:6], []int64{60, 60, 0, Unsettled, 60, 0})
 }
+
+func TestKeepAlivesAreNotJudgedWhileAnExpiryIsAJob(t *testing.T) {
+	n := newNode(t)
+	granted := n.do(&pb.LeaseGrantRequest{ID: 1, TTL: 60})
+	n.check(n.applyCommand(Expire([]LeaseStamp{{ID: 1, Renewed: granted.Index}}).AsJob(), false).Err)
+	view := n.Pin()
+	defer view.Release()
+	_, err := JudgeKeepAlives(view, []KeepAlive{{ID: 1}})
+	wantError(t, err, ErrBehindJob)
+}

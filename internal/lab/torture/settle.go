@@ -49,6 +49,9 @@ func (w *Workload) settle(ctx context.Context) {
 func (w *Workload) redialWait(ctx context.Context) time.Duration {
 	const longest = 148 * time.Second
 	allowed := min(time.Since(w.began), longest)
+	if w.load.Sequel { // an outage may have come before it
+		allowed = longest
+	}
 	if w.rig == nil {
 		return allowed
 	}

@@ -7,7 +7,10 @@ import (
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
-var errExpiring = errors.New("the end of one of the leases has been proposed")
+var (
+	errExpiring     = errors.New("the end of one of the leases has been proposed")
+	errGrantedAgain = errors.New("one of the IDs belongs to a later lease")
+)
 
 // A Restart renews one lease's timer without a log entry. Package leasing says when that is safe.
 type Restart struct {
@@ -15,8 +18,9 @@ type Restart struct {
 	Client  uint32
 }
 
-// Restart fails if any of the leases may end all the same. It passes over those that have ended.
-func (t *Timers) Restart(all []Restart) error {
+// Restart takes leases as they were at an index. It passes over those that have ended since,
+// and fails if any other may end all the same. It shortens no timer, however late it comes.
+func (t *Timers) Restart(index uint64, all []Restart) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.rebuild != nil {
@@ -25,13 +29,18 @@ func (t *Timers) Restart(all []Restart) error {
 	now := t.clock.now()
 	for _, one := range all {
 		running, timed := t.running.get(one.ID)
-		if !timed {
-			continue
-		}
-		if running.holder.expiring {
+		switch {
+		case !timed:
+		case running.holder.expiring:
 			return errExpiring
+		case running.granted > index:
+			return errGrantedAgain
+		case running.deadline > deadline(one.TTL, now):
+			running.era = t.era // so that no timer that is being borrowed undoes it
+			t.running.set(running)
+		default:
+			t.restart(one.change(running), now, true)
 		}
-		t.restart(one.change(running), now, true)
 	}
 	return nil
 }

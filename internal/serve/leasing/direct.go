@@ -116,7 +116,7 @@ func (d *Direct) try(ctx context.Context, all []state.KeepAlive) (state.Result, 
 			restarts = append(restarts, lease.Restart{ID: all[i].ID, TTL: ttl, Client: all[i].Client})
 		}
 	}
-	if err := d.timers.Restart(restarts); err != nil {
+	if err := d.timers.Restart(before.Index, restarts); err != nil {
 		return state.Result{}, err
 	}
 	if err := d.tellOthers(ctx, way.Term, before.Index, restarts); err != nil {
@@ -185,5 +185,5 @@ func (d *Direct) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	if err := d.store.Applier.Await(ctx, index); err != nil {
 		return nil, err
 	}
-	return nil, d.timers.Restart(restarts)
+	return nil, d.timers.Restart(index, restarts)
 }

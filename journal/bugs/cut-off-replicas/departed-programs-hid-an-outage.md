@@ -1,6 +1,6 @@
 # Connections that had gone hid an outage from the automatic hold
 
-**Status:** open in part.
+**Status:** fixed.
 
 **Found by** two model-run tests of the clients.
 
@@ -8,12 +8,15 @@
 
 **Cause.** A connection counted as a live machine until its lease was due.
 
-**Fix.** Each replica remembers the connections that kept a keep-alive stream open and have ended it (`lease/attendance.go`). If the quiet connections could decide a hold, the leader asks all replicas, and leaves those out.
-Go's client reopens a broken stream without renewing. So each open stream that has yet to renew stands for one of them.
+**The first fix** had each replica remember the connections that had ended a keep-alive stream, and left those out. It missed any that went dark, whose replica had restarted, or that renewed one call at a time.
 
-**Left.** A connection that went dark, or whose replica has restarted or is silent, still counts. So do the spare connections of live Node clients, when only part of their fleet is out.
-For a program that renews with a new stream each time, no fix is possible: until its lease is due, it sends the same whether it lives or not.
+**Fix.** The burden of proof is reversed. If the quiet connections could decide a hold, every replica pings those that have a keep-alive stream, and only those that answer within 400 ms count (`lease/attendance.go`).
+Go's client reopens a broken stream without renewing, so each stream that has yet to renew stands for one of them.
+A connection is quiet once it has been unheard for the median patience of the silent ones. With the least, one very short lease would put a whole live fleet in doubt.
 
-**Cost.** Two or three locks for each stream, up to about 2 MB on a replica, and a new peer call. While the quiet connections could decide, a silent replica delays expiries by up to 1.5 s.
+Counting no quiet connection at all would have been simpler. But the death of a third of a fleet [would start a hold again](third-of-a-fleet-started-a-hold.md), if the rest had long leases.
 
-**Tests.** `TestAFleetIsHeldThoughItsFormerProgramsLeftLongLeases`, `TestAThirdOfAFleetExpiresThoughTheRestHaveReconnectedAndAreNotDue`. `TestAFleetThatHasAbandonedLongLeasesIsHeld`, in which no replica reports, is expected to fail.
+**Cost.** A live program that renews a long lease with a new stream each time looks dead, so a hold can begin that was not needed. So do the clients of a replica of release 5, or of one that is silent.
+While the quiet connections could decide, every such connection is pinged about every 2 s. That was not timed at a fleet's size.
+
+**Tests.** `TestAFleetThatHasAbandonedLongLeasesIsHeld`, `TestAFleetThatHasGoneDarkWithLongLeasesIsHeld`, `TestAFleetIsHeldThoughItsFormerProgramsLeftLongLeases`, `TestAThirdOfAFleetExpiresThoughTheRestHaveReconnectedAndAreNotDue`.

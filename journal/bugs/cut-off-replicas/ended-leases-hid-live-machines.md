@@ -1,6 +1,6 @@
 # Leases that ran out hid live machines from the automatic hold
 
-**Status:** fixed. No release had it. An older gap is open again.
+**Status:** fixed. No release had it.
 
 **Found by** a model-run test of [an earlier fix](third-of-a-fleet-started-a-hold.md).
 
@@ -13,4 +13,4 @@
 **Cost.** As in f7ed10af, a program that restarts and abandons a long lease counts twice until that lease is due, so a hold can fail to begin.
 The log is the same whether the old connection is closed or only quiet, so no rule that reads only the log gets both cases right. The leader now [asks the replicas](departed-programs-hid-an-outage.md).
 
-**Tests.** `TestAThirdOfAFleetExpiresThoughTheRestHaveLetLeasesRunOut`. `TestAFleetThatHasAbandonedLongLeasesIsHeld` is expected to fail.
+**Tests.** `TestAThirdOfAFleetExpiresThoughTheRestHaveLetLeasesRunOut`.

@@ -15,9 +15,18 @@ A replica that no longer leads by then passes the call on. The four runs then ha
 
 **Wrong turn.** Asking the voters alone left up to 51 in a run. Those answers came just as a cut healed or the lead moved, which showed the second cause.
 
-**Cost.** A call to each voter, and a round trip to the farthest. One that has just gone dark adds 50 ms.
+**Cost.** A round trip to the farthest member. One that has just gone dark adds 50 ms. At first each poll was also a call to each voter, [which overwhelmed the leader](../shared-queues/polls-of-time-to-live-overwhelm-the-leader.md).
 
-**Left, by reasoning.** A voter that is out of reach, behind or on f7ed10af gives no timer. If it leads next, and its timer is the earliest, the lease still ends sooner than was said.
+**A member that gives no timer** could lead next, and end the lease sooner than was said: by 3.9 s in `TestTimeToLiveHoldsUnderAVoterThatWasOutOfReach`.
+From cluster version 6 the leader then commits its answer, and each member lengthens a timer that is shorter. The entry writes nothing to the file.
+
+| Weighed | Why not |
+|---|---|
+| Commit an ordinary renewal | Polling would keep an abandoned lease for as long as a voter is down |
+| Answer with the least that any timer could have, by real time | A leader that has restarted knows no such time, and would say 0 for a lease of an hour |
+| Have a new leader take the latest timer of a majority | One restarted voter would give every abandoned lease a new TTL |
+
+The promise has half of a lease's slack. With all of it, each second of polling would add a commit's time to the lease.
 
 **Tests.** `TestTimeToLiveHoldsUnderTheNextLeader`, and `TestPausedLeaderOverstatesNoTimeToLive`, which failed 3 of 5 runs without the fix.
 Another voter's timer could now hide the fault that `TestLeaseKeepsItsAgeWhenTheLeadReturnsToAVoterThatWasAway` looks for. So it also awaits an expiry, and fails if loans are taken out.

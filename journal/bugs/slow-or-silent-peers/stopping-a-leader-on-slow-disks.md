@@ -1,6 +1,6 @@
 # Stopping a leader on slow disks costs leases
 
-**Status:** open.
+**Status:** open in part.
 
 **Found by** a model-run test of leases under faults.
 
@@ -18,13 +18,14 @@ Stopping a follower on those disks cost none. At 500 ms, `move-leader` and `drai
 | 9.0 s | A leader is elected. |
 | 12.1 s | It logs its first answers to puts. |
 
-The rest is from reading the code, and no trace has confirmed it:
+A trace at 500 ms showed the rest. Raft abandons a transfer after one election timeout, and takes proposals again. By then the successor had been told to stand, but was still syncing its own vote.
+So it stood with a log that had fallen behind, and lost. The stopping leader also left after 2 s, whatever a sync took.
 
-- A successor must acknowledge the last entry. That can take three syncs: the batch under way, its own, and the mark. Raft takes no proposal meanwhile, and abandons the transfer after one election timeout.
-- `Shutdown.HandOver` allows 2 s and three round trips, whatever a sync takes. `MoveLeader` allows for syncs, but does not begin an abandoned transfer again.
-- A vote takes a sync and a mark at the candidate, and again at each voter.
+**Fix.** The leader begins an abandoned transfer again at once, for up to eight of the recent syncs (`Succession.prolong`). A stop and `move-leader` wait that much longer. Quick disks see no change.
+Until the votes begin, leases are [renewed without the log](../../decisions/leases/direct-renewals.md), which has the numbers.
 
-**Attempt.** It was reproduced, but no change was tried: there was no time to test one against the failover tests. Longer limits alone may not do, since leases go unrenewed for the whole of a transfer, and even a clean one takes about nine syncs up to the first commit.
-What is left to try is to keep a transfer alive while the successor syncs, to add the sync time to the shutdown's limit, and to find what takes the 3 s after the election.
+**A wrong turn.** At first the transfer went on only while the successor answered heartbeats. One that stands answers none, so it was abandoned as before, and the longer wait made the gap 9 s in place of 7.
 
-**Test.** `TestStoppingALeaderOnSlowDisksEndsNoLiveLease` (lab/scenarios), expected to fail. It lost a lease in 9 of 10 runs, and never before the stop.
+**Left.** The voters' sync and mark of their votes, and of the new leader's first entry, still take about six syncs with no renewal. A sync of what voters have heard of each other's disks is often in the way, and is one of the six.
+
+**Tests.** `TestLeadMovesOnSlowDisks` and `TestStoppingALeaderOnSlowDisksEndsNoLeaseOfSixteenSyncs`. `TestStoppingALeaderOnSlowDisksEndsNoLiveLease`, whose lease is ten syncs long, may still fail.

@@ -33,6 +33,7 @@ The exception stays: such a batch holds no write, and the rule on proving a disk
 
 **Left.** `TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease` still lost a lease in 4 of 8 runs. A keep-alive is applied after the writes before it, so it cannot pass their mark.
 By reasoning, giving writes batches of their own would not help: a keep-alive then waits for three batches.
+Leases are now [renewed without the log](../../decisions/leases/direct-renewals.md) on such disks.
 
 **A try that failed: keep-alives first.** The leader held proposals during a slow sync, and then proposed the keep-alives first. Voters acknowledged that part before the mark.
 In each run, 12 Go clients kept leases of 8 s beside three writers for 40 or 50 s, with syncs of 2.3 s.
