@@ -101,15 +101,6 @@ func DigestedFor(r backend.Reader, own, other epoch.History) (epoch.History, err
 	return own, err
 }
 
-// LacksRevisions is [Milestone.LackedBy] for an older file.
-func LacksRevisions(newer, older backend.Reader) (bool, error) {
-	last, err := MilestoneOf(older)
-	if err != nil {
-		return false, err
-	}
-	return last.LackedBy(newer)
-}
-
 // compactedIn reports whether the file refuses a watcher that has had all of the page's revisions.
 func (p digestPage) compactedIn(r backend.Reader) bool { return p.revision+1 < r.Mark().Floor }
 

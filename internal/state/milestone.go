@@ -78,5 +78,12 @@ func (m Milestone) LackedBy(newer backend.Reader) (bool, error) {
 	return !m.CompactedIn(newer), nil
 }
 
+// ReachedBy reports whether a history with these digests is known to have the milestone's entries.
+// If that still lacks its revision, one of the two has applied them wrongly.
+func (m Milestone) ReachedBy(digests epoch.Digests) bool {
+	sum, known := digests.At(m.Index)
+	return known && sum == m.Sum
+}
+
 // CompactedIn reports whether a file has lost any change that came after the milestone.
 func (m Milestone) CompactedIn(r backend.Reader) bool { return m.Revision+1 < r.Mark().Floor }

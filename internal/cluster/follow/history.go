@@ -34,7 +34,14 @@ func (r *request) setHistory(own epoch.History) {
 
 // compare comes before any other verdict on a request. It puts what it finds into the answer.
 func (s *Server) compare(from peer.Identity, req request, reply *answer) {
-	reply.Forked = s.forksFrom(req.history()) || s.lacksPart(req)
+	conflict := s.forksFrom(req.history())
+	if !conflict && s.lacksPart(req) {
+		have := req.Part.Have
+		own := s.Store.DigestedFor(s.Store.History(), epoch.History{Digests: epoch.DigestAt(have.Index, have.Sum)})
+		reply.SameEntries = have.ReachedBy(own.Digests)
+		conflict = !reply.SameEntries
+	}
+	reply.Forked = conflict || reply.SameEntries
 	var other fork.Side
 	switch {
 	case s.Meet == nil || from.Cluster == 0:
@@ -46,10 +53,10 @@ func (s *Server) compare(from peer.Identity, req request, reply *answer) {
 	default: // the history is an archive's
 		return
 	}
-	other.Conflict = reply.Forked
+	other.Conflict = conflict
 	own := s.Meet(other)
 	if own.Conflict {
-		reply.Forked, reply.Side = true, &own
+		reply.Forked, reply.SameEntries, reply.Side = true, false, &own
 	}
 	if len(own.Marks) > 0 { // release 5 would give its history up to a voter that is current
 		reply.Beat.Current, reply.Beat.Marks = false, own.Marks
@@ -117,8 +124,10 @@ func (f *Follower) newExaminer() *fork.Examiner {
 func (f *Follower) Forks() *fork.Examiner { return f.forks }
 
 // examine returns when ctx ends, or with a doubt of the disk once an operator has given its history up.
-func (f *Follower) examine(ctx context.Context) error {
-	err := f.forks.Run(ctx)
+func (f *Follower) examine(ctx context.Context) error { return f.withSuccessor(f.forks.Run(ctx)) }
+
+// withSuccessor has the next disk follow the same cluster, if err casts doubt on this one.
+func (f *Follower) withSuccessor(err error) error {
 	if doubt, ok := errors.AsType[*store.Doubt](err); ok {
 		doubt.Successor = f.blankOf(f.Store.Identity().Cluster)
 	}
@@ -130,7 +139,7 @@ func (f *Follower) hearAnswer(a answer) {
 	switch {
 	case a.Side != nil:
 		f.forks.Meet(*a.Side)
-	case a.Forked:
+	case a.Forked && !a.SameEntries:
 		f.forks.StopAlone()
 	default:
 		f.forks.HearMarks(a.Beat.Marks)

@@ -6,6 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/apply"
@@ -126,4 +128,29 @@ func TestARevertWithMemoryShowsAfterTheLogIsTrimmed(t *testing.T) {
 	storetest.Must(t, d.Backend.Flush(t.Context()))
 	d.Trim(30, store.NoHold)
 	storetest.Equal(t, "a fork", leader.forksFrom(reader), true)
+}
+
+// A bug or a bad memory cell has given the partial replica's last upstream one more revision.
+func TestAnotherStateOfTheSameEntriesIsNoConflict(t *testing.T) {
+	d, server, _ := reverted(t)
+	view := d.Backend.Pin()
+	defer view.Release()
+	have, err := state.MilestoneOf(view)
+	storetest.Must(t, err)
+	have.Revision++
+	var conflict bool
+	server.Meet = func(other fork.Side) fork.Side {
+		conflict = other.Conflict
+		return fork.Side{Conflict: conflict}
+	}
+	for _, sum := range []epoch.Digest{have.Sum, have.Sum + 1} {
+		claimed := have
+		claimed.Sum = sum
+		req := request{History: d.History().Undigested(), Standing: new(fork.Standing), Part: &part{Have: claimed}}
+		var reply answer
+		server.compare(peer.Identity{Cluster: storetest.Cluster}, req, &reply)
+		storetest.Equal(t, "it is declined", reply.Forked, true)
+		storetest.Equal(t, "a conflict", conflict, sum != have.Sum)
+		storetest.Equal(t, "only the states differ", reply.SameEntries, !conflict)
+	}
 }

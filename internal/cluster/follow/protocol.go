@@ -82,6 +82,8 @@ type answer struct {
 	Beat      beat
 	// Forked declines because the replica has applied entries that the answerer's history lacks.
 	Forked bool `json:",omitempty"`
+	// SameEntries adds that only their states differ, which is a matter for audits and no conflict.
+	SameEntries bool `json:",omitempty"`
 	// Side is then the answerer's, unless it has release 5.
 	Side *fork.Side `json:",omitempty"`
 	// TooOld declines because the log does not reach back far enough.

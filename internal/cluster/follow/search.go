@@ -51,6 +51,8 @@ type search struct {
 	tooOld bool
 	// lacking counts those replicas, and the ones with another history.
 	lacking int
+	// differs is set if a current voter has this replica's entries, and another state.
+	differs bool
 	// busy is set if some replica would have to finish sending a file first.
 	busy bool
 	// standIn is a replica that declined, but is current and so can pass requests up.
@@ -175,6 +177,7 @@ func (s *search) settles(o outcome) bool {
 	}
 	_ = o.feed.conn.Close()
 	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
+	s.differs = s.differs || a.SameEntries && a.Beat.Current && len(a.Beside) > 0
 	if a.Beat.Current && !a.Forked && (s.standIn == nil || s.standIn.answer.Beat.Spared) {
 		s.standIn = o.feed
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -74,8 +75,12 @@ func (f *fetcher) fetchFrom(ctx context.Context, donor peer.Address, needs uint6
 	ctx, stop := n.Health.WatchDonor(ctx, n.Store.Receiver.Progress, donor.Member)
 	defer stop()
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
-	if errors.Is(err, epoch.ErrForked) {
+	switch way, _ := n.Routes.Get(); {
+	case !errors.Is(err, epoch.ErrForked):
+	case !store.Doubted(err):
 		n.forks.Confront(ctx, donor)
+	case donor.Member == way.Leader: // only the states differ, and a follower's may be the wrong one
+		n.stop(err)
 	}
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

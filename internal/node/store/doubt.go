@@ -22,7 +22,7 @@ type Doubt struct {
 	forked bool
 }
 
-// Forked returns the doubt of a disk whose cluster goes on with another history.
+// Forked returns the doubt of a disk whose cluster goes on with another history, or another state of the same one.
 func Forked(reason string) *Doubt { return &Doubt{Reason: reason, Keep: true, forked: true} }
 
 // Is matches [epoch.ErrForked] for a doubt that Forked has made.

@@ -55,6 +55,14 @@ func (s *Store) AddMarks(marks ...datadir.Mark) error {
 // ReviewMarks drops the marks that a choice in the file has named, and saves the rest if that is still to be done.
 func (s *Store) ReviewMarks() error { return s.updateMarks(nil) }
 
+// DropMarks is for a disk with no entries that goes to another cluster, which the conflict does not concern.
+func (s *Store) DropMarks() error {
+	s.forks.mu.Lock()
+	s.forks.marks.Store(new([]datadir.Mark))
+	s.forks.mu.Unlock()
+	return s.ReviewMarks()
+}
+
 func (s *Store) updateMarks(added []datadir.Mark) error {
 	s.forks.mu.Lock()
 	defer s.forks.mu.Unlock()

@@ -220,7 +220,9 @@ func TestAFileShowsAForkWithinAnEpochAtAnyDistance(t *testing.T) {
 		run(donor, 600, blank)
 		run(donor, 600, storetest.Put)
 		file := d.StageFrom(t, donor)
-		storetest.Equal(t, name, errors.Is(store.RequireContinuation(d.Store, file.View()), epoch.ErrForked), c.refused)
+		err := store.RequireContinuation(d.Store, file.View())
+		storetest.Equal(t, name, errors.Is(err, epoch.ErrForked), c.refused)
+		storetest.Equal(t, name+": the disk is given up", store.Doubted(err), false)
 		file.Discard()
 	}
 }
@@ -251,4 +253,19 @@ func TestAFileKeepsDigestsOnlyWhileItKeepsTheirRevisions(t *testing.T) {
 	file := laggard.StageFrom(t, d)
 	defer file.Discard()
 	must(t, store.RequireContinuation(laggard.Store, file.View()))
+}
+
+// The disk has applied its last entry twice, as a bug might.
+func TestAFileWithTheSameEntriesAndAnotherStateIsNoConflict(t *testing.T) {
+	d, donor := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+	run(d, 10, storetest.Put)
+	run(donor, 10, storetest.Put)
+	batch := d.Backend.Begin()
+	_, err := state.Apply(batch, batch.Mark().Index, batch.Mark().Term, storetest.Put(0), false, new(state.Effects))
+	must(t, err)
+	batch.Publish()
+	run(donor, 5, blank)
+	file := d.StageFrom(t, donor)
+	defer file.Discard()
+	storetest.Equal(t, "the disk is in doubt", store.Doubted(store.RequireContinuation(d.Store, file.View())), true)
 }

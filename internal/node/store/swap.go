@@ -19,7 +19,8 @@ import (
 
 // Fetch is a swap's send and stage: it has a peer send a file at minIndex or
 // later, and stages it. The caller must Swap the file in or discard it.
-// The error matches [epoch.ErrForked] if the file has not gone on from this disk's history.
+// The error matches [epoch.ErrForked] if the file has not gone on from this disk's history. It is also
+// a [Doubt] if only the states differ, which is no conflict: the file then has all of this disk's entries.
 func (s *Store) Fetch(ctx context.Context, network *peer.Network, donor peer.Address, minIndex uint64) (file snapshot.File, err error) {
 	conn, err := network.Dial(ctx, donor, peer.Snapshot)
 	for conn != nil {
@@ -48,15 +49,29 @@ func (s *Store) requireContinuation(file backend.Reader) error {
 	view := s.Backend.Pin()
 	defer view.Release()
 	own, before, after := s.History(), view.Mark(), file.Mark()
-	lacks, err := state.LacksRevisions(file, view)
-	for _, index := range [...]uint64{own.Committed, own.Last} { // the log goes further than the view, and need not end in revisions
-		earlier, readErr := state.DigestedFor(file, theirs, own.DigestedAt(index))
-		lacks, err = lacks || epoch.Compare(own, earlier) == epoch.Forked, errors.Join(err, readErr)
+	last, err := state.MilestoneOf(view)
+	if err != nil {
+		return err
 	}
-	switch relation := epoch.Compare(own, theirs); {
+	lacksRevisions, err := last.LackedBy(file)
+	lacksRevisions = lacksRevisions || after.Index >= before.Index && after.Revision < before.Revision
+	relation := epoch.Compare(own, theirs)
+	// The log goes further than the view, and need not end in revisions.
+	for _, index := range [...]uint64{own.Committed, own.Last} {
+		earlier, readErr := state.DigestedFor(file, theirs, own.DigestedAt(index))
+		err = errors.Join(err, readErr)
+		if epoch.Compare(own, earlier) == epoch.Forked {
+			relation = epoch.Forked
+		}
+	}
+	digests, readErr := state.DigestAt(file, last.Index)
+	err = errors.Join(err, readErr)
+	switch {
 	case err != nil:
 		return err
-	case lacks || relation == epoch.Forked || after.Index >= before.Index && after.Revision < before.Revision:
+	case lacksRevisions && relation != epoch.Forked && last.ReachedBy(digests):
+		return Forked("this disk's state differs from that of a newer file, though both have the same entries")
+	case lacksRevisions || relation == epoch.Forked:
 		return fmt.Errorf("%w: this disk has writes that a newer file lacks", epoch.ErrForked)
 	case relation == epoch.Unknown && own.At(own.Committed).ID != 0:
 		if wentOn, err := state.WentOnFrom(file, own); wentOn || err != nil {
