@@ -9,7 +9,8 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 )
 
-func TestReadReplicaFollowsARestoreToTheEarlierRelease(t *testing.T) {
+// Release 5 lists no cluster that it replaces, so an upgraded read replica keeps its disk and waits for an operator.
+func TestReadReplicaAnswersNothingAfterARestoreOnRelease5UntilItIsEmptied(t *testing.T) {
 	m := startReleased(t, 1)
 	voter, reader := m.Node(0), m.addReader()
 	m.put(voter, "saved", "in the backup")
@@ -22,5 +23,9 @@ func TestReadReplicaFollowsARestoreToTheEarlierRelease(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	m.roll(m.released, voter)
+	m.serveNothing(reader)
+
+	m.must(reader.Wipe())
+	m.roll(m.released, reader)
 	m.expect("saved", "in the backup", reader)
 }
