@@ -49,7 +49,8 @@ type Store struct {
 	reloads  atomic.Uint64 // of any files that decide whom this side admits
 	// revoked is current's. A configuration must not hold it, since each open connection keeps its configuration.
 	revoked atomic.Pointer[revocations]
-	hold    atomic.Pointer[context.Context] // see Hold
+	hold    atomic.Pointer[context.Context]       // see Hold
+	onHold  atomic.Pointer[func(context.Context)] // see OnHold
 
 	mu      *sync.Mutex // shared across a Boundary
 	stamps  []stamp     // of the files that were last tried

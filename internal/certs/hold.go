@@ -22,6 +22,13 @@ func (s *Store) Hold() context.Context {
 	return nil
 }
 
+// OnHold has f called with each later hold as it begins, in place of any earlier function. A nil Store holds nothing.
+func (s *Store) OnHold(f func(hold context.Context)) {
+	if s != nil {
+		s.onHold.Store(&f)
+	}
+}
+
 // holdIfListIsLate comes before a recheck, and release after it.
 func (s *Store) holdIfListIsLate() (release func()) {
 	list, _ := stampOf(s.files.Revocations)
@@ -34,6 +41,9 @@ func (s *Store) holdIfListIsLate() (release func()) {
 	timer := time.AfterFunc(holdAfter, func() {
 		s.hold.Store(&hold)
 		close(begun)
+		if notify := s.onHold.Load(); notify != nil {
+			(*notify)(hold)
+		}
 		s.logger.Warn("holding connections until the new revocation list has been read", "file", s.files.Revocations)
 	})
 	return func() {

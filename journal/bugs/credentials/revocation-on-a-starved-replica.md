@@ -19,5 +19,10 @@ The revoked ones are closed first, so their waiting calls never start. Peers' co
 **Its cost.** Innocent clients wait too, past the 500 ms of a read, and a long wait can cost short leases or, on the peer port, an election. A list on a file system that hangs holds the port until it answers.
 Each turn of a connection makes two atomic loads, which [did not show in a timing](../surroundings/grpc-and-tcp-rules.md#cost).
 
+**The hold ended renewed leases.** A test on real processes gave a replica a seventh of a core and a list of 1.5 million entries that revoked nobody. The hold took 3.4 s, and a lease of 3 s ended while its keep-alives waited. Release 5 kept it.
+Now a hold on the client port counts as a queue of holders (`leasing.Holders`), so no lease expires during it or for 2 s after. That lasts a minute at most, or one replica's hung file system would keep every lease.
+Go's client still gives a lease up after a TTL with no answer. To answer it, the hold would have to pick keep-alives out of a connection, and a revoked holder could then keep its lock.
+See `TestNoLeaseEndsWhileKeepAlivesWaitForARevocationList`, and the expected failure `TestGoClientKeepsALeaseWhileARevocationListIsLate`.
+
 **Tests.** `TestARevocationLeavesMostOfItsTimeForReadingTheList` failed without the first fix. `TestRevocationInAHugeListStopsCallsInTimeOnAStarvedReplica`, `TestConnectionsAreHeldUntilALateListHasClosedTheRevoked`,
 `TestAHeldCallIsTakenUpOnlyIfItsConnectionIsKept`, `TestAHeldStreamIsSentNothing` and `TestPeersAreNotHeardWhileARevocationListIsLate` failed without the second.
