@@ -121,6 +121,7 @@ func Serve(ctx context.Context, opts Options) error {
 	s.mountUsage(pages, front, opts)
 	opts.Logger.Debug("registered the services", "methods", front.Methods())
 	reportTraffic(front, opts.Metrics)
+	refusal.Report(opts.Metrics)
 	defer s.observer.log.Start()()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range opts.Listeners {
@@ -247,7 +248,7 @@ func writeWith[R response](ctx context.Context, s *server, request proto.Message
 	if proto.Size(request) > s.limits.RequestBytes {
 		return none, rpctypes.ErrGRPCRequestTooLarge
 	}
-	if err := s.awaitToken(ctx, tokenWait); err != nil {
+	if err := s.awaitToken(ctx); err != nil {
 		return none, err
 	}
 	call := rpc.StreamOf(ctx)

@@ -25,6 +25,9 @@ func TestUnreadBackupsAreRefusedWithinTheBudget(t *testing.T) {
 		_, err = must(pb.NewMaintenanceClient(client.ActiveConnection()).Snapshot(h.ctx, new(pb.SnapshotRequest))).Recv()
 	}
 	h.expect("one backup too many", err, rpctypes.ErrTooManyRequests)
+	if counted := must(h.Node(0).Metric(h.ctx, "swapline_overload_refusals_total")); counted != 1 {
+		t.Errorf("one refusal was counted %v times", counted)
+	}
 	h.expect("another client's backup", h.Node(0).SaveBackup(h.ctx, t.TempDir()+"/backup.db"), nil)
 }
 

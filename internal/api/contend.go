@@ -19,11 +19,9 @@ import (
 
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // errContendBeforeCut is needed because etcd keeps no list of the calls that rely on a key. To delete the key of a
@@ -204,15 +202,19 @@ func untilLagPoll() time.Duration {
 
 // advance tells the state how far a call has got. Like patiently, it outlasts an election or an overload.
 func (s lockService) advance(ctx context.Context, c contender, stage state.CallStage) error {
-	for s.replica.Verdict().ForStream(health.Data) != health.Redirect {
-		err := s.replica.Writes().Commit(ctx, state.AdvanceCall(c.key.Key, c.id, stage)).Err
-		final := err == nil || errors.Is(err, state.ErrWithdrawn) || errors.Is(err, rpctypes.ErrGRPCCorrupt)
-		if final || !wait.Sleep(ctx, readyPoll) {
-			return err
+	var err error
+	retry(ctx, untilReady, func() bool {
+		if err != nil {
+			s.credential(ctx) // waiting is a use of the token
 		}
-		s.credential(ctx) // waiting is a use of the token
-	}
-	return refusal.ErrDisputed
+		if s.disputed() {
+			err = refusal.ErrDisputed
+			return true
+		}
+		err = s.replica.Writes().Commit(ctx, state.AdvanceCall(c.key.Key, c.id, stage)).Err
+		return err == nil || errors.Is(err, state.ErrWithdrawn) || errors.Is(err, rpctypes.ErrGRPCCorrupt)
+	})
+	return err
 }
 
 // displaced reports whether a key went because the call seemed dead: this replica was away when its turn

@@ -42,7 +42,7 @@ func (s authService) askEtcd(ctx context.Context, login *pb.InternalAuthenticate
 	}
 	leave, found := s.places.Take("")
 	if !found {
-		return false, rpctypes.ErrGRPCRequestTooManyRequests
+		return false, refusal.TooMany(refusal.Logins)
 	}
 	defer leave()
 	err := s.gate.CheckBy(ctx, login.Name, func(ctx context.Context) (err error) {

@@ -52,8 +52,8 @@ func (s *server) precheckTxn(ctx context.Context, request *pb.TxnRequest) error 
 	if !state.ReadOnly(request) {
 		return nil
 	}
-	if err := s.awaitToken(ctx, 0); err != nil {
-		return repeatable(rpc.StreamOf(ctx), err)
+	if call := rpc.StreamOf(ctx); s.tokens.Unsure(tokenOf(call)) {
+		return repeatable(call, read.ErrBehind)
 	}
 	return s.limits.Validate(request)
 }

@@ -11,7 +11,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,7 +22,6 @@ import (
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -81,7 +79,7 @@ func (s lockService) hold(ctx context.Context, request proto.Message, handler fu
 	claim := rpc.StreamOf(ctx).AccountIn(s.replica.Watches().Pool()).Claim()
 	defer claim.Release()
 	if !claim.TryGrow(waiterBytes+requestCopies*int64(proto.Size(request))) || claim.Oversize() {
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return refusal.TooMany(refusal.Memory)
 	}
 	return s.streams.serve(ctx, handler)
 }
@@ -192,13 +190,23 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 }
 
 // patiently repeats a read through an election or an overload, which must not cost a waiter its place. A dispute ends the wait.
-func patiently[R response](ctx context.Context, s *server, request proto.Message) (none R, _ error) {
-	for s.replica.Verdict().ForStream(health.Data) != health.Redirect {
-		if reply, err := queryKeys[R](ctx, s, request, read.Linearizable); !refused(err) || !wait.Sleep(ctx, readyPoll) {
-			return reply, err
+func patiently[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
+	var reply R
+	var err error
+	retry(ctx, untilReady, func() bool {
+		if s.disputed() {
+			err = refusal.ErrDisputed
+			return true
 		}
-	}
-	return none, refusal.ErrDisputed
+		reply, err = queryKeys[R](ctx, s, request, read.Linearizable)
+		return !refused(err)
+	})
+	return reply, err
+}
+
+// disputed reports whether the calls that wait at this replica must end, since its data is in dispute.
+func (s *server) disputed() bool {
+	return s.replica.Verdict().ForStream(health.Data) == health.Redirect
 }
 
 // contenders asks for the oldest or the youngest key under a name.

@@ -101,7 +101,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	ctx := stream.Context()
 	account := rpc.StreamOf(ctx).Account()
 	if !account.Try(backupBytes) {
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return refusal.TooMany(refusal.Memory)
 	}
 	defer account.Add(-backupBytes)
 	checkpoint, err := s.replica.File().Checkpoint(ctx)

@@ -15,7 +15,6 @@ import (
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // credential returns what the client presented with the call that ctx belongs to.
@@ -39,11 +38,10 @@ func tokenOf(call *rpc.Stream) string {
 }
 
 // awaitToken comes before the token is used, so that waiting revives none.
-func (s *server) awaitToken(ctx context.Context, limit time.Duration) error {
-	for began := time.Now(); s.tokens.Unsure(tokenOf(rpc.StreamOf(ctx))); {
-		if time.Since(began) >= limit || !wait.Sleep(ctx, readyPoll) {
-			return read.ErrBehind
-		}
+func (s *server) awaitToken(ctx context.Context) error {
+	token := tokenOf(rpc.StreamOf(ctx))
+	if !retry(ctx, untilTokenKnown, func() bool { return !s.tokens.Unsure(token) }) {
+		return read.ErrBehind
 	}
 	return nil
 }

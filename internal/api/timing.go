@@ -63,35 +63,34 @@ const (
 	contenderJobsLimit = time.Hour
 )
 
-// For withdraw.go.
-const (
-	// withdrawalPause is the longest between two tries.
-	withdrawalPause = time.Second
-)
-
-// For metadata.go.
-const (
-	// tokenWait is how long a write waits for a starting replica to learn its token's age. It is under most
-	// clients' deadlines, so that they hear of a refusal, and are not left with an unknown outcome.
-	tokenWait = 4 * time.Second
-)
-
 // For usage.go.
 const (
 	// usageSample is how long one answer counts traffic for.
 	usageSample = time.Second
 )
 
-// For watch.go.
+// For follow.go and retry.go.
 const (
-	// readyPoll is how often a watch stream that waits for a starting replica looks again.
+	// readyPoll is how often a call that waits for a starting replica, a leader or room looks again.
 	readyPoll = 100 * time.Millisecond
+	// So many read rounds outlast an election. They are counted and not timed,
+	// so that a pause of this process uses up only one.
+	insistTries = 10
 )
 
-// For insist.go.
-const (
-	// insistPause lies between two tries.
-	insistPause = 20 * time.Millisecond
+// The policies for retry.
+var (
+	// untilReady goes on for as long as the caller waits.
+	untilReady = retryPolicy{pause: readyPoll}
+	// untilJobEnds is for a list of quotas, which cannot be made in the middle of a long write.
+	untilJobEnds = retryPolicy{pause: 20 * time.Millisecond}
+	// untilTokenKnown is for a write that waits for a starting replica to learn its token's age. Its limit is under
+	// most clients' deadlines, so that they hear of a refusal, and are not left with an unknown outcome.
+	untilTokenKnown = retryPolicy{pause: readyPoll, limit: 4 * time.Second}
+	// pastAnElection is for a read that clients do not send again.
+	pastAnElection = retryPolicy{pause: 20 * time.Millisecond, tries: insistTries}
+	// untilWithdrawn outlasts its caller, so it slows down during an outage.
+	untilWithdrawn = retryPolicy{pause: readyPoll, longestPause: time.Second}
 )
 
 // For refusedread.go.

@@ -23,7 +23,6 @@ import (
 	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -80,15 +79,20 @@ func (s *server) mayWatch(call *rpc.Stream) bool {
 }
 
 func (s *server) awaitReady(ctx context.Context, call *rpc.Stream) error {
-	for !s.mayWatch(call) {
+	var err error
+	decided := retry(ctx, untilReady, func() bool {
+		if s.mayWatch(call) {
+			return true
+		}
 		if s.replica.Verdict().ForCall(health.Data) == health.Redirect {
-			return refusal.ErrDisputed
+			err = refusal.ErrDisputed
 		}
-		if !wait.Sleep(ctx, readyPoll) {
-			return status.FromContextError(ctx.Err()).Err()
-		}
+		return err != nil
+	})
+	if !decided {
+		return status.FromContextError(ctx.Err()).Err()
 	}
-	return nil
+	return err
 }
 
 type watchSink struct {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 // withdrawals takes back the keys of the Lock and Campaign calls that have failed. It repeats each until the outcome is definite.
@@ -39,7 +38,7 @@ func (w *withdrawals) start(call *rpc.Stream, c contender) <-chan struct{} {
 	w.pending.Go(func() {
 		defer close(done)
 		defer account.Add(-charge)
-		w.repeat(c)
+		retry(w.life, untilWithdrawn, func() bool { return w.try(c) == nil })
 	})
 	return done
 }
@@ -51,14 +50,6 @@ func (w *withdrawals) close(ctx context.Context) {
 	w.mu.Unlock()
 	defer context.AfterFunc(ctx, w.end)()
 	w.pending.Wait()
-}
-
-func (w *withdrawals) repeat(c contender) {
-	for pause := readyPoll; ; pause = min(2*pause, withdrawalPause) {
-		if w.try(c) == nil || !wait.Sleep(w.life, pause) {
-			return
-		}
-	}
 }
 
 // try goes past the guard and the caller's rights, since a refusal would keep everyone else waiting.

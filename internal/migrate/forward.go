@@ -19,6 +19,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/migrate/etcd"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/wait"
@@ -208,7 +209,7 @@ func (p *proxy) admit(ctx context.Context, c state.Credential, request proto.Mes
 	case phase == state.Migrated:
 		return ErrOver
 	case ctx.Err() != nil:
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return refusal.TooMany(refusal.CutOver)
 	case phase != state.Following && phase != state.Cutting:
 		return cmp.Or(p.refusal(), ErrCopying)
 	}

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -32,10 +32,16 @@ type outgrown int64
 
 func (outgrown) Error() string { return "the reply has outgrown its claim" }
 
+var errNoRoom = errors.New("no room for the reply")
+
 // Query is [Query], with the reply charged to the claim of ctx as it is built. A
 // read that finds too little room drops what it has, waits for twice as much and begins again.
 func (qr *Querier) Query(ctx context.Context, r backend.Reader, c Credential, req proto.Message) (proto.Message, error) {
-	return qr.QueryBy(ctx, time.Now().Add(MemoryPatience), rpctypes.ErrGRPCRequestTooManyRequests, r, c, req)
+	reply, err := qr.QueryBy(ctx, time.Now().Add(MemoryPatience), errNoRoom, r, c, req)
+	if errors.Is(err, errNoRoom) {
+		return nil, refusal.TooMany(refusal.Memory)
+	}
+	return reply, err
 }
 
 // QueryBy is Query for a read that waits for room until a deadline, and then gets refusal.

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
 )
 
@@ -62,7 +63,7 @@ type exchange struct {
 func (g *Gateway) begin(w http.ResponseWriter, r *http.Request) (*exchange, error) {
 	place := g.places.of(r)
 	if !place.enter() {
-		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		return nil, refusal.TooMany(refusal.Gateway)
 	}
 	x := &exchange{ResponseWriter: w, gateway: g, place: place, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
 	// An HTTP/2 connection has an account. One of HTTP/1 has one request at a time.
@@ -150,7 +151,7 @@ func (x *exchange) payFor(text []byte) error {
 		x.refusal = rpctypes.ErrGRPCRequestTooLarge
 	case !x.request.TryGrow(int64(x.cost)) || x.request.Oversize():
 		x.request.Release()
-		x.refusal = rpctypes.ErrGRPCRequestTooManyRequests
+		x.refusal = refusal.TooMany(refusal.Memory)
 	}
 	return x.refusal
 }

@@ -5,9 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/refusal"
 )
 
 const startsPerCore = 4
@@ -25,7 +24,7 @@ func (s starts) await(ctx context.Context) (done func(), err error) {
 	select {
 	case s <- struct{}{}:
 	case <-ctx.Done():
-		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		return nil, refusal.TooMany(refusal.Gateway)
 	}
 	leave := sync.OnceFunc(func() { <-s })
 	timer := time.AfterFunc(startTime, leave)

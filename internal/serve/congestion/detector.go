@@ -8,10 +8,9 @@ package congestion
 import (
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/serve/admit"
 )
 
@@ -48,10 +47,10 @@ func (d *Detector) NoteRound(took time.Duration, failed bool) {
 // Congested reports whether most voters find their rounds late.
 func (d *Detector) Congested() bool { return d.Health.Late(health.LateRounds) == health.AtMost }
 
-// Refusal returns the error for a read that failed for this reason.
-func (d *Detector) Refusal(why error) error {
+// Refusal returns the error for so many reads that failed for this reason.
+func (d *Detector) Refusal(why error, reads int) error {
 	if d.Congested() {
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return refusal.TooManyOf(refusal.Congestion, reads)
 	}
 	return why
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -64,13 +64,20 @@ func (q *ticketQueue) pop() *Ticket {
 	return t
 }
 
-func (q *ticketQueue) proceed(refusal error) {
+// proceed lets the queue's writes go on, but for those whose callers have gone.
+func (q *ticketQueue) proceed() {
 	for q.first != nil {
 		if w := q.pop().waiter; w.Gone() {
-			w.Proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+			w.Proceed(refusal.TooMany(refusal.Flood))
 		} else {
-			w.Proceed(refusal)
+			w.Proceed(nil)
 		}
+	}
+}
+
+func (q *ticketQueue) refuse() {
+	for q.first != nil {
+		q.pop().waiter.Proceed(refusal.TooMany(refusal.Flood))
 	}
 }
 
@@ -125,8 +132,8 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 	} else if g.bound != nil && g.flood.pardons(s.units+s.waiting.units, g.bound) {
 		g.bound = nil
 		passed, refused := g.release(s, time.Now())
-		defer passed.proceed(nil)
-		defer refused.proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+		defer passed.proceed()
+		defer refused.refuse()
 	}
 	passes := s.waiting.length == 0 && g.hasRoom(s, t)
 	waits := !passes && s.waiting.length < mostWaiting-g.waiting
@@ -141,7 +148,7 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 	if passes {
 		w.Proceed(nil)
 	} else if !waits {
-		w.Proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+		w.Proceed(refusal.TooMany(refusal.Flood))
 	}
 }
 
@@ -207,8 +214,8 @@ func (g *gate) leave(t *Ticket) {
 		*s, g.spare = share{}, append(g.spare, s)
 	}
 	g.mu.Unlock()
-	refused.proceed(rpctypes.ErrGRPCRequestTooManyRequests)
-	passed.proceed(nil)
+	refused.refuse()
+	passed.proceed()
 }
 
 // release takes out the waiting writes that have room now, and those that have waited too long.

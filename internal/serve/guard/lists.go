@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -73,7 +73,7 @@ func (g *listGate) admit(ctx context.Context, t *Ticket, user string, c state.Cr
 	}
 	if g.delayed.Inc(); l.waiting.length >= mostWaitingLists-g.waiting {
 		g.mu.Unlock()
-		return rpctypes.ErrGRPCRequestTooManyRequests
+		return refusal.TooMany(refusal.Flood)
 	}
 	w := blockedWaiter{ctx, make(chan error, 1)}
 	t.since, t.waiter = time.Now(), w
@@ -98,7 +98,7 @@ func (g *listGate) leave(t *Ticket) {
 func (g *listGate) release(l *lister, most int) {
 	for ; l.waiting.length > 0; g.waiting-- {
 		if next := l.waiting.first; time.Since(next.since) > state.MemoryPatience || next.waiter.Gone() {
-			l.waiting.pop().waiter.Proceed(rpctypes.ErrGRPCRequestTooManyRequests)
+			l.waiting.pop().waiter.Proceed(refusal.TooMany(refusal.Flood))
 		} else if l.units < most {
 			next.share, l.units, l.startedAt = &l.share, l.units+1, time.Now()
 			l.waiting.pop().waiter.Proceed(nil)

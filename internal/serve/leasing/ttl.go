@@ -118,7 +118,7 @@ func (t *TTLs) ask(ctx context.Context, q question) ([]time.Duration, error) {
 		return nil, rpctypes.ErrGRPCStopped
 	}
 	if !t.room.TryAcquire(int64(len(q.ids))) {
-		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		return nil, refusal.TooMany(refusal.LeaseQueries)
 	}
 	answered := make(chan answer, 1)
 	t.batches.Add(batch.Prompt, pendingQuestion{q, answered})

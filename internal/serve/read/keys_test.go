@@ -54,7 +54,7 @@ func (calm) NoteDelay(time.Duration)              {}
 func (calm) SocketDelay() time.Duration           { return 0 }
 func (calm) Absence() time.Duration               { return 0 }
 func (calm) RefusalPause(time.Time) time.Duration { return 0 }
-func (calm) Refusal(why error) error              { return why }
+func (calm) Refusal(why error, _ int) error       { return why }
 
 // testReader has no upstream.
 func testReader(t *testing.T, s *store.Store) *Reader {

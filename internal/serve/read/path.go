@@ -48,7 +48,7 @@ func (r *Reader) conclude(ctx context.Context, round Round, j job) {
 		j.lookUp(ctx, round.deadline())
 	}
 	if j.unanswered() > 0 {
-		r.refuse(j, round.arrived, r.load.Refusal(cmp.Or(round.Err, ErrBehind)))
+		r.refuse(j, round.arrived, r.load.Refusal(cmp.Or(round.Err, ErrBehind), j.unanswered()))
 	}
 }
 

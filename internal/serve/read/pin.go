@@ -12,7 +12,7 @@ import (
 func (r *Reader) PinLinearizable(ctx context.Context) (*backend.View, error) {
 	round, q := r.AwaitRound(batch.Prompt), &query{reader: r}
 	if round.Err != nil {
-		r.refuse(q, round.opened, r.load.Refusal(round.Err))
+		r.refuse(q, round.opened, r.load.Refusal(round.Err, 1))
 		return nil, q.result.Err
 	}
 	if !r.file.holds(round.Index) && !r.soonReaches(ctx, round, q) {

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -144,7 +144,7 @@ func (q *query) ask(ctx context.Context, helper peer.Address, index uint64) (tak
 	}
 	reply, err := q.reader.network.CallWithin(ctx, helper, peer.CallRead, body, admit)
 	if errors.Is(err, peer.ErrUnwanted) {
-		return func() { q.refuse(rpctypes.ErrGRPCRequestTooManyRequests) }
+		return func() { q.refuse(refusal.TooMany(refusal.Memory)) }
 	} else if err != nil {
 		return nil
 	}

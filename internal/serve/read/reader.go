@@ -79,7 +79,7 @@ type Load interface {
 	// RefusalPause returns how long to keep back the refusal of reads that arrived then.
 	RefusalPause(arrived time.Time) time.Duration
 	// Refusal returns the error for a read that failed for want of other replicas.
-	Refusal(why error) error
+	Refusal(why error, reads int) error
 }
 
 // Options connects a Reader to its replica.

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
@@ -138,19 +138,23 @@ type scan struct {
 // It allocates nothing, since most lists are far shorter than a piece, and thousands may wait for one round.
 func (s *scan) claimPiece(ctx context.Context) error {
 	s.size = max(s.Claim.Pool().Portion(leastPiece, usualPiece), 1<<bits.Len(uint(s.piece.NextBytes+recordSlack)))
-	deadline, refusal := time.Now().Add(state.MemoryPatience), rpctypes.ErrGRPCRequestTooManyRequests
+	deadline := time.Now().Add(state.MemoryPatience)
 	if s.Diverted != nil {
-		deadline, refusal = s.Diverted.Deadline, ErrLargeValue
+		deadline = s.Diverted.Deadline
 	}
 	if !s.begun {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()
 	}
-	if s.Claim.Await(ctx, int64(s.size)) != nil {
-		return refusal
+	err := s.Claim.Await(ctx, int64(s.size))
+	switch {
+	case err == nil:
+		return nil
+	case s.Diverted != nil:
+		return ErrLargeValue
 	}
-	return nil
+	return refusal.TooMany(refusal.Memory)
 }
 
 // readPiece asks where the last piece came from, and otherwise looks for another source.

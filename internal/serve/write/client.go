@@ -3,12 +3,12 @@ package write
 import (
 	"context"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -26,7 +26,7 @@ type Caller interface {
 // Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
 func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
 	if !p.admit(command) {
-		return state.Result{Err: rpctypes.ErrGRPCRequestTooManyRequests}
+		return state.Result{Err: refusal.TooMany(refusal.Writes)}
 	}
 	defer p.dismiss(command)
 	r := newRequest(ctx, 1)
@@ -42,16 +42,25 @@ func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
 // Start is Commit for a client's command that names only single keys, and nests no transaction.
 // It never blocks: the command joins a batch, and caller is answered later. account is that of the client's connection.
 func (p *Path) Start(pace batch.Pace, account *memory.Account, command state.Command, caller Caller) {
-	w, err := write{command: command, caller: caller}, rpctypes.ErrGRPCRequestTooManyRequests
-	if p.admit(command) {
-		if err = p.weigh(&w, account); err == nil {
-			p.enqueue(pace, w)
-			return
-		}
-		p.dismiss(command)
+	err := p.enqueueFor(pace, account, write{command: command, caller: caller})
+	if err == nil {
+		return
 	}
 	caller.Answer(nil, err)
 	caller.Deliver()
+}
+
+// enqueueFor counts a write against the limits and queues it, or returns its refusal.
+func (p *Path) enqueueFor(pace batch.Pace, account *memory.Account, w write) error {
+	if !p.admit(w.command) {
+		return refusal.TooMany(refusal.Writes)
+	}
+	if err := p.weigh(&w, account); err != nil {
+		p.dismiss(w.command)
+		return err
+	}
+	p.enqueue(pace, w)
+	return nil
 }
 
 // Gather calls burst, during which the writes that are started begin no batch unless they are prompt.

@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/serve/admit"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -69,7 +68,7 @@ func (p *Path) usher() {
 			p.batches.Add(batch.Prompt, passed...)
 		}
 		p.opts.Throttled.Add(float64(len(refused)))
-		(&delivery{Path: p}).fail(refused, rpctypes.ErrGRPCRequestTooManyRequests)
+		(&delivery{Path: p}).fail(refused, refusal.TooManyOf(refusal.Throttle, len(refused)))
 	}
 }
 
