@@ -133,6 +133,18 @@ func TestTheGeneratorIsBlamedOnlyIfItsLatenessCoversEveryMiss(t *testing.T) {
 	}
 }
 
+func TestAMissSaysWhenItsLateRequestsWereDue(t *testing.T) {
+	r := record.New()
+	r.Start = time.Now()
+	for due, took := range map[int]time.Duration{1000: 0, 2000: 0, 2500: time.Second, 4000: time.Second} {
+		at := r.Start.Add(time.Duration(due) * time.Millisecond)
+		r.Observe(record.Write, at, at.Add(took), nil)
+	}
+	if got := lateSeconds(r, record.Window{To: time.Minute}, record.Write); got != "50% from 2 s, 100% from 4 s" {
+		t.Error(got)
+	}
+}
+
 func TestASurveyEndsWithItsWorstTrial(t *testing.T) {
 	missed := &Result{Load: Load{Machines: 55_000}}
 	missed.Summary = Summary{Gates: []Gate{{"reads", false, "70 ms"}, {"writes", true, ""}}, GeneratorLimited: true}

@@ -73,7 +73,8 @@ func TestADarkZoneOfARunningClusterIsSeenAndJudged(t *testing.T) {
 			return nil
 		},
 	})
-	o := mustParse(t, "--scene direct --size 0.002 --machines 500 --writes 100000 --warmup 0s --steady 1s --settle 1s --compact-every 0 --fault dark-zone --ping 1s")
+	o := mustParse(t, "--plain --scene direct --size 0.002 --machines 500 --writes 100000 --warmup 0s "+
+		"--steady 1s --settle 1s --compact-every 0 --fault dark-zone --ping 1s")
 	o.Endpoints = c.Endpoints()
 	restarted := make(chan error, 1)
 	o.Notify = func(p Progress) {

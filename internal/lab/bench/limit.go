@@ -4,6 +4,8 @@ package bench
 // a run can fail for no fault of the servers, and work on the servers would then be steered wrong.
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/record"
@@ -55,4 +57,36 @@ func ownLateness(r *record.Record, window record.Window, kind record.Kind, quant
 		unread = record.StreamLap
 	}
 	return r.Sum(window, record.Lag).Quantile(quantile) + r.Sum(window, unread).Quantile(quantile)
+}
+
+// describeLate says, for each kind that missed its limit, in which seconds of the run its late requests were due.
+func (r *Result) describeLate() (lines []string) {
+	for _, window := range r.latencyWindows(r.Summary) {
+		for _, kind := range heldKinds {
+			if sum := r.Record.Sum(window, kind); 100*sum.Late > sum.Count {
+				lines = append(lines, fmt.Sprintf("late %s: %s", kind, lateSeconds(r.Record, window, kind)))
+			}
+		}
+	}
+	if t := r.Timeline; len(lines) > 0 && t.Away > 0 {
+		lines = append(lines, fmt.Sprintf("the fault began at %s and ended at %s", Short(t.Away), Short(t.Returned)))
+	}
+	return lines
+}
+
+// lateSeconds lists the first few in which over 1% were late.
+func lateSeconds(r *record.Record, window record.Window, kind record.Kind) string {
+	const mostListed = 6
+	var parts []string
+	for at := window.From.Truncate(record.SlotLength); at < window.To; at += time.Second {
+		sum := r.Sum(record.Window{From: at, To: min(at+time.Second, window.To)}, kind)
+		if 100*sum.Late <= sum.Count {
+			continue
+		}
+		if len(parts) == mostListed {
+			return strings.Join(parts, ", ") + ", and later"
+		}
+		parts = append(parts, fmt.Sprintf("%d%% from %g s", 100*sum.Late/sum.Count, at.Seconds()))
+	}
+	return strings.Join(parts, ", ")
 }

@@ -149,10 +149,14 @@ func (r *Result) writeTrouble(out io.Writer) {
 	if r.KeptIn != "" {
 		fmt.Fprintln(out, "Data and logs are kept in", r.KeptIn)
 	}
-	r.writeDoubts(out)
+	r.writeClues(out)
 }
 
-func (r *Result) writeDoubts(out io.Writer) {
+// writeClues helps to tell why a run was not held.
+func (r *Result) writeClues(out io.Writer) {
+	for _, line := range r.describeLate() {
+		fmt.Fprintln(out, " ", line)
+	}
 	for _, doubt := range r.doubts() {
 		fmt.Fprintln(out, doubt)
 	}
@@ -250,7 +254,7 @@ func (r *Result) Brief() string {
 	for _, gate := range failed(r.Summary.Gates) {
 		fmt.Fprintf(out, "  FAILED %s: %s\n", gate.Name, gate.Detail)
 	}
-	r.writeDoubts(out)
+	r.writeClues(out)
 	return out.String()
 }
 

@@ -155,6 +155,12 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.bed.AwaitLevel(ctx); err != nil {
 		return err
 	}
+	if r.Age > 0 {
+		r.awaitCleaning(ctx)
+		if err := r.bed.SyncDisk(); err != nil {
+			return err
+		}
+	}
 	return r.join(ctx)
 }
 

@@ -99,3 +99,16 @@ func (t *Testbed) ForgetFiles() error {
 		return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 	})
 }
+
+// SyncDisk waits until the file system under the cluster has finished what the set-up gave it,
+// such as discarding the blocks of deleted files. That work would otherwise be in the first latencies.
+func (t *Testbed) SyncDisk() error {
+	if t.Cluster == nil {
+		return nil
+	}
+	dir, err := os.Open(t.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(dir.Fd())), dir.Close())
+}
