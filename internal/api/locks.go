@@ -189,7 +189,8 @@ func (s lockService) Observe(request *v3electionpb.LeaderRequest, stream v3elect
 	})
 }
 
-// patiently repeats a read through an election or an overload, which must not cost a waiter its place. A dispute ends the wait.
+// patiently repeats a read through an election or an overload, which must not cost a waiter its place.
+// A dispute ends the wait.
 func patiently[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
 	var reply R
 	var err error

@@ -78,7 +78,8 @@ func (c Command) kind() kind {
 
 // Compacts reports whether the command may raise the floor.
 func (c Command) Compacts() bool {
-	return c.kind() == kindCompact || c.kind() == kindSpendRevision || c.kind() == kindSkipRevisions || c.kind() == kindChoose
+	kind := c.kind()
+	return kind == kindCompact || kind == kindSpendRevision || kind == kindSkipRevisions || kind == kindChoose
 }
 
 // known reports whether this build can apply c, which must have its prefix.

@@ -28,8 +28,9 @@
 | [hold-ended-without-machines-that-were-not-due](hold-ended-without-machines-that-were-not-due.md) | An automatic hold ended with much of the fleet still out | fixed |
 | [short-lease-has-no-margin-at-a-muted-endpoint](short-lease-has-no-margin-at-a-muted-endpoint.md) | With a password or at a read replica, a lease of 3 s barely outlives a muted endpoint | open |
 | [ended-leases-hid-live-machines](ended-leases-hid-live-machines.md) | Leases that ran out hid live machines from the automatic hold | fixed, with a gap left open |
-| [departed-programs-hid-an-outage](departed-programs-hid-an-outage.md) | Connections that had gone hid an outage from the automatic hold | open in part |
+| [departed-programs-hid-an-outage](departed-programs-hid-an-outage.md) | Connections that had gone hid an outage from the automatic hold | fixed |
 | [pause-passes-for-a-longer-path](pause-passes-for-a-longer-path.md) | A peer's pause passed for distance, and a cut just after it cost leases | fixed |
 | [last-beat-excuses-a-cut-for-ever](last-beat-excuses-a-cut-for-ever.md) | A read replica that was cut off while the voters were late never sent its holders away | fixed |
 | [time-to-live-overstates](time-to-live-overstates.md) | TimeToLive promised time that the next leader did not give | fixed |
 | [deposed-leader-leaves-writes-in-doubt](deposed-leader-leaves-writes-in-doubt.md) | A deposed leader that swapped in a file left its own writes in doubt | fixed |
+| [short-lease-lost-behind-two-endpoints](short-lease-lost-behind-two-endpoints.md) | A lease of 3 s is lost when two of its endpoints are cut off | open |

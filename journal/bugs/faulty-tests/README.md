@@ -16,3 +16,4 @@
 | [archive-test-outran-the-trimming](archive-test-outran-the-trimming.md) | A test of the archive outran the trimming of the logs | fixed |
 | [four-gentler-tests](four-gentler-tests.md) | Four tests checked less than they seemed to | fixed |
 | [read-was-not-the-first-question](read-was-not-the-first-question.md) | Three tests took a read for the node's first question | fixed |
+| [uncommitted-flush-taken-for-a-write](uncommitted-flush-taken-for-a-write.md) | A test took an uncommitted flush for a saved write | fixed |

@@ -41,7 +41,7 @@
 | [accepted-loss-stops-later-voters](accepted-loss-stops-later-voters.md) | An accepted loss stopped later voters again | replaced |
 | [reverted-voter-on-the-third-release](reverted-voter-on-the-third-release.md) | A reverted voter that still runs the third release loses a write | replaced |
 | [revert-to-before-an-upgrade](revert-to-before-an-upgrade.md) | Voters that were reverted to before their upgrade served on when shown their loss | fixed |
-| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | open in part |
+| [revert-to-before-a-restore](revert-to-before-a-restore.md) | Voters that were reverted to before a restore served on beside its read replica | replaced |
 | [inherited-choice-skips-no-revisions](inherited-choice-skips-no-revisions.md) | Voters that heard of a choice at second hand used the lost revisions again | replaced |
 | [original-majority-yields-to-a-revived-log](original-majority-yields-to-a-revived-log.md) | The original majority gave way to one that had revived the end of a log | replaced |
 | [stray-learner-stops-a-sound-majority](stray-learner-stops-a-sound-majority.md) | A reverted first voter's learner stopped a sound majority | replaced |

@@ -50,3 +50,5 @@
 | [refused-file-leaves-the-applier-hanging](refused-file-leaves-the-applier-hanging.md) | At version 3, a refused file left the applier hanging | fixed |
 | [one-step-checks-all-quotas](one-step-checks-all-quotas.md) | One step held all of a job's puts to the quotas | fixed |
 | [renewed-lease-ends-in-a-stall](renewed-lease-ends-in-a-stall.md) | A renewed lease of 3 s ended while writes stalled | fixed |
+| [jobs-prolong-a-write-in-doubt](jobs-prolong-a-write-in-doubt.md) | A write in doubt got no answer while jobs kept running | fixed |
+| [puts-on-a-wide-lease-stop-reads](puts-on-a-wide-lease-stop-reads.md) | Small puts on a lease over many permissions stopped all reads | fixed |

@@ -39,10 +39,11 @@
 | [reverted-voter-forgets-its-standby](reverted-voter-forgets-its-standby.md) | A reverted voter served beside its promoted standby | fixed |
 | [accept-skips-an-unstarted-member](accept-skips-an-unstarted-member.md) | `accept` went on without a listed member that had no name yet | fixed |
 | [damaged-read-replica-passes-for-behind](damaged-read-replica-passes-for-behind.md) | A read replica with a damaged log passed for one that was behind | fixed |
-| [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranked forked disks by length after a compaction | open in part |
+| [forked-disks-after-a-compaction](forked-disks-after-a-compaction.md) | `accept` ranked forked disks by length after a compaction | fixed |
 | [survivor-passes-for-the-member-at-its-address](survivor-passes-for-the-member-at-its-address.md) | `accept` skips a member whose address a survivor has taken | fixed |
 | [removed-members-disk-waits-for-nobody](removed-members-disk-waits-for-nobody.md) | A removed member's disk does not wait for the only member left | fixed |
 | [wrong-clock-unlists-read-replicas](wrong-clock-unlists-read-replicas.md) | One read replica's wrong clock dropped the others from the list | fixed |
 | [shared-url-hides-a-claim](shared-url-hides-a-claim.md) | A read replica's claim hid that of another with its URL | fixed |
 | [empty-directory-counts-as-heard](empty-directory-counts-as-heard.md) | A replica whose volume was not mounted counted as heard | fixed |
 | [promotion-ranks-forked-disks-by-length](promotion-ranks-forked-disks-by-length.md) | A forced promotion ranked forked disks by length after a compaction | fixed |
+| [shared-url-has-one-listing](shared-url-has-one-listing.md) | Two read replicas with one peer URL had one listing | fixed |

@@ -24,3 +24,4 @@
 | [a-flood-on-slow-processors-slows-others](a-flood-on-slow-processors-slows-others.md) | On slow processors, one user's flood slows others fourfold | open |
 | [slow-disks-cap-the-keep-alives](slow-disks-cap-the-keep-alives.md) | On slow disks, a large fleet lost its leases | fixed |
 | [keep-alives-outgrow-a-call](keep-alives-outgrow-a-call.md) | A batch of keep-alives could outgrow a call between replicas | fixed |
+| [polls-of-time-to-live-overwhelm-the-leader](polls-of-time-to-live-overwhelm-the-leader.md) | Polls of TimeToLive cost other clients their leases | fixed |

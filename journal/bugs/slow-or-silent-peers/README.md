@@ -36,4 +36,4 @@
 | [drain-beside-an-idle-hung-disk](drain-beside-an-idle-hung-disk.md) | `drain` called a stop safe beside a disk that had hung while idle | fixed |
 | [command-repeats-an-order-in-doubt](command-repeats-an-order-in-doubt.md) | `leases`, `quota` and `rate` sent an order again whose outcome was unknown | fixed |
 | [region-repeats-an-order-in-doubt](region-repeats-an-order-in-doubt.md) | `region` sent an order again whose outcome was unknown | fixed |
-| [stopping-a-leader-on-slow-disks](stopping-a-leader-on-slow-disks.md) | Stopping a leader on slow disks costs leases | open |
+| [stopping-a-leader-on-slow-disks](stopping-a-leader-on-slow-disks.md) | Stopping a leader on slow disks costs leases | open in part |

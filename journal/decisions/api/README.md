@@ -9,3 +9,4 @@ The gRPC server, the gateway, authentication and matching etcd.
 | [peers-and-clients](peers-and-clients.md) | Keeping a client's certificate, and other local users, off the peer port | current |
 | [auth-tokens](auth-tokens.md) | Tokens as replicated sessions, their clock, and permissions that need nothing rebuilt after a swap | current |
 | [matching-etcd](matching-etcd.md) | Which of etcd's oddities are copied, and which are not | current |
+| [one-door](one-door.md) | One row for each method | current |

@@ -12,3 +12,5 @@ Renewals, the lease clock and keeping leases through trouble.
 | [borrowed-timers](borrowed-timers.md) | Why abandoned leases ended a TTL late when the lead returned to a voter, and how it now learns their ages | current |
 | [keep-alives-under-trouble](keep-alives-under-trouble.md) | Credentials in the log, answers ahead of a busy applier, and a clock that gives time back | replaced in part |
 | [lease-hold](lease-hold.md) | Holding leases when a fleet falls silent, with keep-alives that write nothing | current |
+| [direct-renewals](direct-renewals.md) | On slow disks, leases are renewed without the log | current |
+| [waiting-for-redials](waiting-for-redials.md) | After an outage, leases wait for clients to dial again | current |

@@ -14,7 +14,8 @@ Which store, history and members a disk belongs to.
 | [one-history](one-history.md) | Listening before founding, which disks may be ranked or deleted, and telling a copy from a remount | replaced in part |
 | [finding-members](finding-members.md) | One dial that tries every way to a member, and limits that follow the round trip | current |
 | [changing-voters](changing-voters.md) | An empty entry before a change of voters, and another before it is reported | current |
-| [which-cluster-to-follow](which-cluster-to-follow.md) | The evidence on which a read replica changes cluster | current |
+| [which-cluster-to-follow](which-cluster-to-follow.md) | The evidence on which a read replica changes cluster | replaced in part |
 | [forks-wait-for-an-operator](forks-wait-for-an-operator.md) | A fork waits for an operator | current |
 | [prove-or-wait-for-everyone](prove-or-wait-for-everyone.md) | Prove, or wait for everyone | current |
 | [two-counters](two-counters.md) | Two counters: one proves, and one lasts | current |
+| [listing-replaced-clusters](listing-replaced-clusters.md) | Each cluster lists those that it replaces | current |
