@@ -238,20 +238,3 @@ func TestAChoiceClosesTheMarkOfAnEpochThatWasNotCommittedYet(t *testing.T) {
 	storetest.Must(t, a.Store.ReviewMarks())
 	a.expect(serves)
 }
-
-// A request for a feed has only the last epochs, so an upstream that lags cannot place it.
-func TestOnlyAMemberShowsAForkByLeavingNoTrace(t *testing.T) {
-	for readReplica, want := range map[bool]string{false: stopped, true: serves} {
-		upstream, other := newReplica(t, "upstream"), newReplica(t, "other")
-		for term := range uint64(8) {
-			other.elect(3+term, 73+term)
-		}
-		storetest.Must(t, other.Store.UpdateIdentity(func(id *datadir.Identity) {
-			id.Member, id.Since, id.ReadReplica = 5, 2, readReplica
-		}))
-		side := other.Side()
-		side.History = side.History.Recent()
-		upstream.Meet(side)
-		upstream.expect(want)
-	}
-}

@@ -56,9 +56,8 @@ func (e *Examiner) readSetAside(disk datadir.Disk) (former setAsideSide, ok bool
 	// On release 5, a disk that was kept had given way by that release's rules.
 	former.givenUp = id.GivenUp || id.Keep && id.Version < state.ChoicesSince
 	former.Standing = Standing{
-		Cluster: id.Cluster, Member: id.Member, Since: memberSince(&id),
-		Replica: e.Name + " (the disk that it has set aside)",
-		URLs:    urlsOf(e.URLs, id.Members), Marks: id.Marks, SetAside: true,
+		Cluster: id.Cluster, Member: id.Member, Since: id.Since, Replica: e.Name + " (the disk that it has set aside)",
+		URLs: urlsOf(e.URLs, id.Members), Marks: id.Marks, SetAside: true,
 	}
 	cluster, history, err := disk.History()
 	if err == nil {

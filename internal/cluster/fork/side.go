@@ -116,14 +116,6 @@ func (s Side) hasHad(name epoch.Name) bool {
 	return name.Cluster == s.Cluster && slices.ContainsFunc(s.History.Epochs, named)
 }
 
-// memberSince is zero for a read replica, even one that was a member: no membership has its present ID.
-func memberSince(id *datadir.Identity) uint64 {
-	if id.ReadReplica {
-		return 0
-	}
-	return id.Since
-}
-
 func urlsOf(own []string, members []state.Member) []string {
 	urls := slices.Clone(own)
 	for _, m := range members {
