@@ -60,3 +60,6 @@ No difference shows. A Txn now walks its operations up to three times to see whe
 The gRPC server's own refusals keep their encoded status and `grpc_server_shed_total`.
 
 Seven loops in `api` that tried, slept and tried again are now `retry` with a named policy, at the same times. The two in a drain and a stop are left: they sleep first, and retry nothing.
+
+This change was timed apart, in the same way. A put took 16.7, 17.2 and 16.4 µs before, and 15.0, 17.3 and 17.3 after. A read took 9.6, 9.4 and 9.1, and then 9.0, 8.5 and 9.4.
+One run of the new build made 18,000 puts a second, where the other five made 40,000 to 48,000. Its CPU for each put was as usual. The disk was shared, but the cause was not looked for.
