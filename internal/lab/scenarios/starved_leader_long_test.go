@@ -4,7 +4,6 @@ package scenarios
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestManyShortLeasesOutlastAJobOnAStarvedLeader(t *testing.T) {
@@ -40,6 +38,7 @@ func TestManyShortLeasesOutlastAJobOnAStarvedLeader(t *testing.T) {
 	}
 }
 
+// Promises: lease-4.
 func TestManyShortLeasesOutlastALeaderThatHardlyRuns(t *testing.T) {
 	const leases, ttl = 40_000, 3
 	s := startAlone(t, 3)
@@ -50,11 +49,9 @@ func TestManyShortLeasesOutlastALeaderThatHardlyRuns(t *testing.T) {
 		time.Sleep(70 * time.Millisecond)
 		leader.Resume()
 	}
-	var fault error
 	if lost := givenUp.Load(); lost > 0 {
-		fault = fmt.Errorf("the client gave up %d of %d leases", lost, held)
+		t.Errorf("the client gave up %d of %d leases", lost, held)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
 
 // starve lets a node run for a twelfth of the time, in turns too short for an election. Unlike busy loops, it spares other tests.
