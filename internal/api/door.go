@@ -142,6 +142,9 @@ func (s *server) check(call *rpc.Stream) error {
 // checkState returns why the replica's data cannot be served, or nil.
 func (s *server) checkState(verdict *health.Verdict, call *rpc.Stream) error {
 	if verdict.ForCall(health.Data) == health.Redirect { // a peer's answer would only be the other side's
+		if own := doorOf(call).inConflict; own != nil && s.replica.Self().Store.Forked() {
+			return own
+		}
 		return refusal.ErrDisputed
 	}
 	if s.replica.Self().Outdated() && !waitsForStart(call) {

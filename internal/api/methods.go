@@ -121,8 +121,10 @@ func (s *server) methods() map[string]row {
 			precheck: validJSON(admin.ReleaseLeases, nil),
 		}},
 		// An order may bring its own password, for a cluster with no leader: see adminService.mayOrder.
-		"Admin/Region":      {byHandler, noRate, needsState, resent, logMembers, nil},
-		"Admin/ForceRegion": {byHandler, noRate, needsState, resent, logMembers, nil},
+		"Admin/Region": {byHandler, noRate, needsState, resent, logMembers, nil},
+		"Admin/ForceRegion": {byHandler, noRate, needsState, resent, logMembers, &extras{
+			inConflict: errPromotionInConflict,
+		}},
 
 		"Drain/Begin": {root, noRate, anyState, resent, logMembers, &extras{
 			precheck: valid(checkDrainTime), waits: true,

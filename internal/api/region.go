@@ -20,6 +20,13 @@ import (
 
 var errMigrating = status.Error(codes.FailedPrecondition, "swapline: finish the migration from etcd first")
 
+// A promotion would choose between the histories, and by the users in a file that may be the wrong one.
+var errPromotionInConflict = status.Error(codes.FailedPrecondition,
+	"swapline: replicas have different histories, so this region cannot be promoted. "+
+		"Choose one with `swapline resume` on a voter or, if the voters are gone, "+
+		"restore from a standby replica's file: "+
+		`see "A forced promotion does not finish" in docs/operate/standby-region.md`)
+
 func (s adminService) region(ctx context.Context, order admin.RegionOrder) (report region.Report, _ error) {
 	if err := s.mayOrder(ctx, order); err != nil {
 		return report, refusal.AsStatus(err)

@@ -107,6 +107,8 @@ type extras struct {
 	precheck precheck
 	// asRead gives the Range that a request of readRate counts as, if it is not one itself.
 	asRead func(request proto.Message) proto.Message
+	// inConflict takes the place of the usual refusal while replicas have different histories.
+	inConflict error
 	// waits is set if calls last long by design, so that they are not logged as slow.
 	waits bool
 
