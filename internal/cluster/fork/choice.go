@@ -26,15 +26,19 @@ type order struct {
 }
 
 // attendToOperator carries out a request, if there is one. With no leader, that is left to the wait for absent voters.
-func (e *Examiner) attendToOperator(ctx context.Context, takeRequest func() ([]epoch.Name, bool)) {
+func (e *Examiner) attendToOperator(ctx context.Context) {
 	if e.Raft == nil {
 		return
 	}
 	leader, self, ok := e.Raft.Leader()
 	if !ok {
+		e.takeRequest = nil
 		return
 	}
-	shown, ok := takeRequest()
+	if e.takeRequest == nil { // a request from before now may be a killed command's, and a live one renews its own
+		e.takeRequest = e.Store.Dir.ChoiceRequests()
+	}
+	shown, ok := e.takeRequest()
 	if !ok {
 		return
 	}
