@@ -138,6 +138,9 @@ func TestMarksPassToAReplicaThatFitsAndEndWithTheChoice(t *testing.T) {
 	laggard := newReplica(t, "the laggard")
 	meet(laggard, a)
 	laggard.expect(stopped)
+	meet(a, laggard)
+	want := `that of "b", which had reached revision 3`
+	storetest.Equal(t, "what a choice gives up", datadir.DescribeForeign(a.Store.Marks()), want)
 	a.choose(99)
 	meet(laggard, a)
 	a.expect(serves)

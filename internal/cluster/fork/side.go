@@ -105,15 +105,17 @@ func (s Side) marksFrom(other Side, conflict bool) []datadir.Mark {
 		if conflict {
 			m.Foreign = !m.Foreign
 		}
-		marks[i].Foreign = m.Foreign || !s.hasHad(m.Name)
+		marks[i].Foreign = m.Foreign || s.wentPast(m.Name)
 	}
 	return marks
 }
 
-// hasHad reports whether the history may once have had this name.
-func (s Side) hasHad(name epoch.Name) bool {
+// wentPast reports whether the history has reached the term of a name without ever having that name.
+// One that only lags says nothing, or its fellows would hear that their own history is foreign.
+func (s Side) wentPast(name epoch.Name) bool {
 	named := func(e epoch.Epoch) bool { return e.Term == name.Term && (e.ID == name.ID || s.Choice.ID == name.ID) }
-	return name.Cluster == s.Cluster && slices.ContainsFunc(s.History.Epochs, named)
+	reached := s.History.At(s.History.Committed).Term >= name.Term
+	return name.Cluster != s.Cluster || reached && !slices.ContainsFunc(s.History.Epochs, named)
 }
 
 func urlsOf(own []string, members []state.Member) []string {

@@ -45,6 +45,9 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err := applicant.RequireBuildFor(n.Store.Version()); err != nil {
 		return nil, err
 	}
+	if reason := n.forks.Reason(); reason != nil { // or the applicant would say that the cluster has no leader
+		return nil, status.Error(codes.FailedPrecondition, reason.Error())
+	}
 	if err := a.weighInDispute(ctx, applicant); err != nil {
 		return nil, err
 	}

@@ -225,3 +225,13 @@ func TestAnElectionOnAStoppedSideCallsForNoSecondChoice(t *testing.T) {
 	}
 	s.allServe(s.Node(1), s.Node(2))
 }
+
+// Promises: fork-5.
+func TestAnEmptyVoterSaysWhyAStoppedStoreDoesNotAdmitIt(t *testing.T) {
+	s, reverted, lone := stoppedByALoneMember(t)
+	s.wipe(lone)
+	s.run(lone)
+	s.awaitPage(lone, "/readyz", lossShown)
+	s.resume(reverted[0])
+	s.expect("saved", "after the rollback", s.Nodes()...)
+}

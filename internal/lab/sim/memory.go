@@ -4,10 +4,12 @@ package sim
 // losing a write. This disaster checks what is promised beyond that: the store stops as soon as the loss shows.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/fork"
@@ -69,8 +71,13 @@ func (o operator) awaitConflict(machines ...*machine) {
 	for _, m := range machines {
 		o.await(m, "refuse clients over lost writes", func(context.Context) error {
 			r := m.process.Load().replica.Load()
-			if r == nil || !errors.Is(r.Self().Standstill(), fork.ErrConflict) {
-				return errors.New("it does not")
+			if r == nil {
+				return errors.New("it does not run")
+			}
+			// One whose revert a peer has exposed has no history left, and is told why it cannot rejoin.
+			reason := cmp.Or(r.Self().Standstill(), r.Self().Obstacle())
+			if !strings.Contains(fmt.Sprint(reason), fork.ErrConflict.Error()) {
+				return errors.Join(errors.New("it does not"), reason)
 			}
 			return nil
 		})

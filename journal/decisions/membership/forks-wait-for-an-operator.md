@@ -32,6 +32,9 @@ On real processes of release 5, two majorities with a write each met, and one ga
 **A false conflict.** A file or a partial replica also shows a fork by its revisions, where digests are gone. The first version took every such sign for a conflict. But a replica that has applied the same entries wrongly has other revisions too, and a test of disputes stopped a sound store that way, once, on busy cores.
 Where the digests show the same entries, the replica now sets its disk aside as before, and nobody stops. Where they are gone, the two cases look alike, and the store stops.
 
+**Two wrong messages,** from one run of the simulator. A voter with no disk was not admitted during a stop, said that the cluster had no leader, and advised `swapline accept`. It is now told the reason.
+And a replica that lagged took its fellows' epoch for a foreign one and passed that on, so `swapline resume` listed the chosen history among those given up. Only a replica that has gone past a name's term now judges it.
+
 One wider rule was weighed and not built: to give up every earlier epoch of a marked history too. It would spare a second stop when a read replica returns from further back.
 But the same machine snapshot can be restored twice, and the second fork would then give way unseen.
 
