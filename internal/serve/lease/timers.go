@@ -1,15 +1,16 @@
-// Package lease times leases and batches their renewals. The leases themselves
-// are replicated state; nothing here survives a restart or needs to.
+// Package lease decides when a lease has run out, and batches the keep-alives that put that off.
 //
-// Invariants:
+// The leases themselves are in the replicated state, but their ages are not: a write for each keep-alive would cost
+// too much. So each member has timers of its own, in memory, and only the leader acts on them. These rules keep
+// a member that was paused, restarted or cut off from ending a lease whose holder is alive:
 //
-//  1. A timer starts when some replica applies a grant or a renewal, or later,
-//     and runs no faster than real time. It can fire late, never early.
-//  2. An expiry names a stamp that its lease had while the timer was due. The state machine
-//     drops it if there has been a renewal since, so a stale timer is harmless.
-//  3. Every lease in the file has a timer, or a rebuild is under way that will
-//     give it one.
-//  4. During a hold the clock stands still. The state machine drops expiries then too.
+//  1. A timer starts no earlier than its grant or keep-alive was sent, and runs no faster than real time.
+//     It can fire late, never early.
+//  2. An expiry names the stamp that its lease had while the timer was due. The state machine drops it if
+//     a keep-alive has been applied since. A timer is restarted without the log only if no expiry has named it.
+//  3. Every lease in the file has a timer, or a rebuild is under way that will give it one.
+//     Otherwise an abandoned lease would never end.
+//  4. During a hold the clock stands still, and the state machine drops expiries too.
 package lease
 
 import (

@@ -18,6 +18,14 @@
 **The fix that was tried** is the right-hand column, and was not kept. Until an answer comes, a replica cannot tell a slow link from a mute one. After a wrong guess, a login and a renewal no longer fit.
 So it trades a rare loss under a rare fault for a regular one under a common fault.
 
-**Not tried:** peers could report whom they hear, which would tell a muted member from a slow one only if its messages come within the same 400 ms. The load of sixteen clusters and a benchmark was not run again.
+**Weighed since, and not built.** Up to 500 ms, a replica sees the same whether its packets are lost or delayed by that much, and so do its peers.
+
+| Idea | Why not |
+|---|---|
+| Peers report whom they hear | They hear nothing in either case |
+| Move early only if the leader's heartbeats have come on time | So they do when only the way out is full, as while the replica sends a file |
+| Send the holder away at 650 ms | It gains 150 ms here, and loses the lease on links that slow by 650 to 800 ms |
+| Answer with the time that the lease is sure to have left | The replica cannot know that it has not been revoked |
+| Grant no lease under 10 s | A lease keeps the TTL that was asked for |
 
 **Test.** `TestShortLeaseWithAPasswordOrAtAReadReplicaOutlivesAMutedEndpoint` may fail.
