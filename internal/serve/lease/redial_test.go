@@ -35,7 +35,9 @@ func newRedials(store *statetest.Store, serving func() bool, record ServiceRecor
 	})
 }
 
+// outage begins between two checks, so that none falls in the same instant as its end, or as the end of the wait.
 func (f *fixture) outage(length time.Duration) {
+	time.Sleep(checkInterval / 4)
 	f.leaderless.Store(true)
 	time.Sleep(length)
 	f.leaderless.Store(false)
