@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -240,4 +241,45 @@ func TestAChoiceClosesTheMarkOfAnEpochThatWasNotCommittedYet(t *testing.T) {
 	a.commit(choice)
 	storetest.Must(t, a.Store.ReviewMarks())
 	a.expect(serves)
+}
+
+// The laggard fits both sides, and has heard the other side's account first.
+//
+// Promises: fork-6.
+func TestOnlyTheOtherHistoryIsListedWhoeverPassesTheMarksOn(t *testing.T) {
+	for name, part := range map[string]func(r *replica, side uint64){
+		"two later leaders": func(r *replica, side uint64) { r.elect(3+side, 73+side).put(2) },
+		"within an epoch":   func(r *replica, side uint64) { r.put(2 + side).put(4) },
+	} {
+		a, fellow, b, laggard := newReplica(t, "a"), newReplica(t, "fellow"), newReplica(t, "b"), newReplica(t, "laggard")
+		part(a, 0)
+		part(fellow, 0)
+		part(b, 1)
+		meet(a, b)
+		meet(laggard, b)
+		meet(laggard, a)
+		meet(fellow, a)
+		for _, r := range []*replica{a, fellow} {
+			listed := datadir.DescribeForeign(r.Store.Marks())
+			onlyB := strings.Contains(listed, `"b"`) && !strings.Contains(listed, `"a"`)
+			storetest.Equal(t, fmt.Sprint(name, ": ", r.Name, " lists ", listed), onlyB, true)
+		}
+	}
+}
+
+// The third history is longer than this replica's, and known only through another.
+//
+// Promises: fork-6.
+func TestAHistoryThatIsKnownAtSecondHandIsListed(t *testing.T) {
+	for _, messengerFits := range []bool{false, true} {
+		a, b := forked(t)
+		c, messenger := newReplica(t, "c").elect(5, 75).put(4).put(5), b
+		meet(b, c)
+		if messengerFits {
+			messenger = newReplica(t, "laggard")
+			meet(messenger, c)
+		}
+		meet(a, messenger)
+		storetest.Equal(t, "it is listed", strings.Contains(datadir.DescribeForeign(a.Store.Marks()), `"c"`), true)
+	}
 }

@@ -95,27 +95,30 @@ func (s Side) givenUpBy(other Side) bool {
 }
 
 func (s Side) mark(foreign bool) datadir.Mark {
-	return datadir.Mark{Name: s.name(), Foreign: foreign, Replica: s.Replica, Revision: s.Revision, URLs: s.URLs}
+	return datadir.Mark{
+		Name: s.name(), Foreign: foreign, Index: s.History.Committed, Digest: s.CommitDigest,
+		Replica: s.Replica, Revision: s.Revision, URLs: s.URLs,
+	}
 }
 
 // marksFrom returns the other's marks, with those that are not of this history flagged as foreign.
-func (s Side) marksFrom(other Side, conflict bool) []datadir.Mark {
+// A replica that lags can fit both sides of a fork, so its flags count only where this history cannot tell.
+func (s Side) marksFrom(other Side, digests epoch.Digests) []datadir.Mark {
 	marks := slices.Clone(other.Marks)
 	for i, m := range marks {
-		if conflict {
-			m.Foreign = !m.Foreign
+		sum, known := digests.At(m.Index)
+		switch {
+		case m.Index == 0: // it names a whole cluster
+		case m.Index <= s.History.Last:
+			marks[i].Foreign = s.nameAt(m.Index) != m.Name || known && m.Digest != nil && *m.Digest != sum
+		case s.nameAt(s.History.Last) == m.Name:
+			marks[i].Foreign = false
+		case s.Conflict || other.nameAt(min(m.Index, other.History.Last)) != m.Name:
+			// Only a fellow that has this history can vouch for it. To list too much is the safe error.
+			marks[i].Foreign = true
 		}
-		marks[i].Foreign = m.Foreign || s.wentPast(m.Name)
 	}
 	return marks
-}
-
-// wentPast reports whether the history has reached the term of a name without ever having that name.
-// One that only lags says nothing, or its fellows would hear that their own history is foreign.
-func (s Side) wentPast(name epoch.Name) bool {
-	named := func(e epoch.Epoch) bool { return e.Term == name.Term && (e.ID == name.ID || s.Choice.ID == name.ID) }
-	reached := s.History.At(s.History.Committed).Term >= name.Term
-	return name.Cluster != s.Cluster || reached && !slices.ContainsFunc(s.History.Epochs, named)
 }
 
 func urlsOf(own []string, members []state.Member) []string {

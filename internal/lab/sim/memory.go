@@ -50,7 +50,8 @@ func (o operator) revertWithMemory() {
 	if o.watchFor(time.Second, saved, o.machines...) {
 		o.must(errors.New("a replica answers, though no operator has chosen a history"))
 	}
-	o.choose(pick(o.random, rest), saved, o.machines...)
+	// A reverted voter that has missed the later write may have been exposed, and has no disk to choose from.
+	o.choose(pick(o.random, behind), saved, o.machines...)
 	o.requireAbsent(lost, keeper)
 	if !keeper.disk.holds(lost.value()) {
 		o.must(fmt.Errorf("%s has deleted writes that the other voters lost", keeper.name))

@@ -13,6 +13,9 @@ type Mark struct {
 	Name epoch.Name
 	// Foreign is set if the history is not that of the disk which has the mark.
 	Foreign bool `json:",omitempty"`
+	// Index was its last commit, and Digest the one there. Another disk tells by these whether it is foreign.
+	Index  uint64        `json:",omitempty"`
+	Digest *epoch.Digest `json:",omitempty"`
 	// Replica had that history, at this Revision. URLs are the peer URLs of it and its members.
 	Replica  string   `json:",omitempty"`
 	Revision int64    `json:",omitempty"`

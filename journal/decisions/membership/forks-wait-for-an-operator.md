@@ -33,7 +33,7 @@ On real processes of release 5, two majorities with a write each met, and one ga
 Where the digests show the same entries, the replica now sets its disk aside as before, and nobody stops. Where they are gone, the two cases look alike, and the store stops.
 
 **Two wrong messages,** from one run of the simulator. A voter with no disk was not admitted during a stop, said that the cluster had no leader, and advised `swapline accept`. It is now told the reason.
-And a replica that lagged took its fellows' epoch for a foreign one and passed that on, so `swapline resume` listed the chosen history among those given up. Only a replica that has gone past a name's term now judges it.
+And a replica that lagged took its fellows' epoch for a foreign one and passed that on, so `swapline resume` listed the chosen history among those given up. A first fix kept laggards from judging, but they still passed on the other side's view. A mark now has its index and digest, by which each replica judges for itself.
 
 One wider rule was weighed and not built: to give up every earlier epoch of a marked history too. It would spare a second stop when a read replica returns from further back.
 But the same machine snapshot can be restored twice, and the second fork would then give way unseen.
