@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
@@ -97,7 +98,13 @@ func (c Command) Bound() {
 	}
 }
 
+// valueSize returns the length of a key's newest value. It asks the index where it can: writes are weighed
+// before any memory is set aside for them, so a crowd that read its values would make garbage without limit.
 func (k keyspace) valueSize(key []byte) (int, error) {
+	if index, ok := k.r.(backend.Counter); ok {
+		weight, err := index.Weight(schema.IndexBucket, key)
+		return max(int(weight)-len(key), 0), err
+	}
 	v, err := k.newest(key)
 	if err == nil && v.live() {
 		err = k.load(&v)
