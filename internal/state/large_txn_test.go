@@ -104,6 +104,7 @@ func (n *node) countAll() int64 {
 }
 
 func TestDeletingALargeRangeAgainTakesNoMoreSteps(t *testing.T) {
+	t.Parallel()
 	steps := func(version compat.Version, times int) int {
 		n := newNodeAt(t, version)
 		n.putKeys(10000)
