@@ -68,6 +68,10 @@ func (g *generation) takeSteps(flushed int) error {
 func (g *generation) cleanSoon() { g.cleaning.More, g.nextCleaning = true, time.Time{} }
 
 func (g *generation) beginStep() (err error) {
+	select {
+	case <-g.file.unpinned: // this step sees every release so far
+	default:
+	}
 	began := time.Now()
 	if g.cleaning, err = g.cleanWithinRoom(); err != nil {
 		return err

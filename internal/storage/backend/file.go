@@ -7,6 +7,7 @@ import (
 
 	"github.com/swapline/swapline/internal/storage/btree"
 	"github.com/swapline/swapline/internal/storage/vfs"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 // A file is one open state file.
@@ -17,6 +18,9 @@ type file struct {
 	engine *btree.File // for the file's one writer
 	// onFailure, if set, hears of damage or an I/O error that a reader meets.
 	onFailure func(error)
+
+	// unpinned is raised when a commit loses its last pin, so that the room which it held can be freed.
+	unpinned wait.Signal
 
 	pinned  sync.WaitGroup // counts bases
 	mu      sync.Mutex
@@ -30,6 +34,7 @@ type startEngine func(btree.Device, *btree.Cache) (*btree.File, *btree.Snapshot,
 // newFile starts the engine on an open file, and returns its last commit. After an error, raw is closed.
 func newFile(raw *vfs.File, cache *btree.Cache, start startEngine) (*base, error) {
 	f := &file{path: raw.Name(), device: newDevice(raw, flushDelay), bases: map[*base]struct{}{}}
+	f.unpinned = wait.NewSignal()
 	engine, last, err := start(f.device, cache)
 	if err != nil {
 		return nil, errors.Join(err, raw.Close())

@@ -52,6 +52,7 @@ func (b *base) release() {
 		return
 	}
 	b.snapshot.Release()
+	b.file.unpinned.Raise()
 	b.file.mu.Lock()
 	delete(b.file.bases, b)
 	if b.timeout != nil {

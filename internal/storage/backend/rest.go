@@ -34,11 +34,14 @@ func (g *generation) rest(worked time.Duration) (flush bool) {
 	} else if g.cleaning.Commit {
 		g.dirty.Raise() // the cleaner's last step can wait for the next flush
 	}
-	var copied <-chan struct{}
+	var copied, unpinned <-chan struct{}
 	if g.merging != nil {
 		copied = g.merging.copied
 	} else if g.cleaning.More && !g.cleaning.Commit {
 		cleaningDue = time.After(time.Until(g.nextCleaning))
+	} else if !g.cleaning.Commit {
+		// The cleaner may have stopped for an old commit's pin, and no write need follow to start it again.
+		unpinned = g.file.unpinned
 	}
 	for {
 		select {
@@ -50,6 +53,9 @@ func (g *generation) rest(worked time.Duration) (flush bool) {
 		case <-cleaningDue:
 			return false
 		case <-copied:
+			return false
+		case <-unpinned:
+			g.cleaning.More = true
 			return false
 		case <-commitDue:
 		case <-g.flushDue:
