@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
@@ -60,12 +61,35 @@ func (f *fetcher) pickDonor(turn uint64, attempt int) (peer.Address, bool) {
 	if donor, ok := n.Store.Unfinished(); ok && (n.Health.IsFit(donor.Member) || !n.Health.InTouch()) {
 		return donor, true
 	}
-	followers := n.Health.Helpers(turn)
+	followers := slices.DeleteFunc(n.Health.Helpers(turn), func(a peer.Address) bool { return f.missedElection(a.Member) })
 	if i := attempt % (len(followers) + 1); i < len(followers) {
 		return followers[i], true
 	}
 	way, _ := n.Routes.Get()
 	return way.Upstream, way.Upstream.URL != ""
+}
+
+// missedElection reports whether a member's last report is from before the leader's term. One that is alive reports
+// each new term at once. A dead one, as the former leader often is, passes for fit until its last report expires.
+func (f *fetcher) missedElection(member uint64) bool {
+	reports := f.node.peers.recent(health.ReportLifetime)
+	last, heard := reports[member]
+	return heard && last.Term < reports[f.node.Health.Leader()].Term
+}
+
+// leaveIfElectionMissed gives up a donor that misses an election before it has sent any of its file. The other
+// limits take 2 s, and with the donor dead, the new leader may be unable to commit anything without this voter.
+func (f *fetcher) leaveIfElectionMissed(ctx context.Context, donor uint64, giveUp context.CancelCauseFunc) {
+	receiver := f.node.Store.Receiver
+	for wait.Sleep(ctx, redialPause) {
+		_, resumable := receiver.Resumable()
+		if resumable || receiver.Progress().Received > 0 {
+			return
+		}
+		if f.missedElection(donor) {
+			giveUp(health.ErrDonorUnfit)
+		}
+	}
 }
 
 func (f *fetcher) fetchFrom(ctx context.Context, donor peer.Address, needs uint64) (*fetchedFile, error) {
@@ -74,6 +98,9 @@ func (f *fetcher) fetchFrom(ctx context.Context, donor peer.Address, needs uint6
 	defer n.Health.SetDonor(raft.None)
 	ctx, stop := n.Health.WatchDonor(ctx, n.Store.Receiver.Progress, donor.Member)
 	defer stop()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go f.leaveIfElectionMissed(ctx, donor.Member, giveUp)
 	file, err := n.Store.Fetch(ctx, n.Network, donor, needs)
 	switch way, _ := n.Routes.Get(); {
 	case !errors.Is(err, epoch.ErrForked):
