@@ -211,7 +211,7 @@ func (s *server) checkLinearizable() error {
 	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Self().Standstill(), s.replica.Self().Obstacle()); reason != nil {
 		return reason
 	}
-	return s.replica.Self().Current(read.Linearizable)
+	return cmp.Or(s.replica.Self().Current(read.Linearizable), s.replica.Self().Unproven())
 }
 
 func (s *server) checkNotLearner() error {

@@ -21,8 +21,9 @@ import (
 )
 
 var (
-	errNoVote  = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
-	errRelayed = status.Error(codes.Unavailable, "swapline: this replica reaches the leader only through a peer")
+	errNoVote   = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
+	errRelayed  = status.Error(codes.Unavailable, "swapline: this replica reaches the leader only through a peer")
+	errUnproven = status.Error(codes.Unavailable, "swapline: this voter's disk is not proven yet")
 )
 
 // Self says what this replica is, and whether it can serve.
@@ -99,6 +100,15 @@ func (r *Self) Current(consistency read.Consistency) error {
 	return r.Reads.Current(consistency)
 }
 
+// Unproven returns an error while this is a voter whose disk does not count in full.
+// It may answer reads already, but a rolling restart must not go on to the next voter.
+func (r *Self) Unproven() error {
+	if r.Node == nil || r.Node.Proven() || r.Node.Status().Learner {
+		return nil
+	}
+	return errUnproven
+}
+
 // Healthy returns nil if tools may count on this replica: it can answer from its own
 // file, and it votes if it is meant to. It takes no longer than a read of one key.
 func (r *Self) Healthy(consistency read.Consistency) error {
@@ -115,6 +125,9 @@ func (r *Self) Healthy(consistency read.Consistency) error {
 	}
 	if err == nil && !slices.ContainsFunc(members, hasItsRole) {
 		return errNoVote
+	}
+	if err == nil && consistency == read.Linearizable {
+		return r.Unproven()
 	}
 	return refusal.AsStatus(err)
 }

@@ -127,17 +127,26 @@ func (s *stage) roles() (*node, []*node) {
 	return leader, followers
 }
 
-// whole waits until the nodes vote and serve from their own files, and returns the last one's ID.
+// whole waits until the nodes vote, are proven and serve from their own files, and returns the last one's ID.
 func (s *stage) whole(nodes ...*node) (id uint64) {
 	s.t.Helper()
 	for _, n := range nodes {
 		s.eventually(n.Name+" becomes a full voter", func() (err error) {
 			s.must(n.Crashed())
 			id, err = torture.VotingID(s.within(requestTimeout), n.Conn())
+			if err == nil && s.saysUnproven(n) {
+				return errors.New("its disk is not proven")
+			}
 			return err
 		})
 	}
 	return id
+}
+
+// saysUnproven is false for a node that cannot say, as those of earlier releases cannot.
+func (s *stage) saysUnproven(n *node) bool {
+	proven, err := n.Metric(s.within(patience), "swapline_disk_proven")
+	return err == nil && proven == 0
 }
 
 // lead makes a node the leader.
