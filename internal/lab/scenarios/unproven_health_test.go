@@ -10,8 +10,6 @@ import (
 
 // The rebooted voter hears only the leader, which is enough to read by, and too little to prove its disk.
 // A rolling reboot that went on now would leave the cluster with no leader.
-//
-// Promises: api-11.
 func TestARebootedVoterIsNotHealthyUntilItsDiskIsProven(t *testing.T) {
 	s := start(t, 3)
 	leader, followers := s.roles()
