@@ -41,3 +41,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [automatic-retries](automatic-retries.md) | A model-made pass over the automatic retries, and why a repeat is harmless | current |
 | [jobs-and-fast-paths](jobs-and-fast-paths.md) | A model-run pass over every reader that can meet a job, and over the bounds of the fast paths | current |
 | [leads-about-clients](leads-about-clients.md) | Ten leads about clients and proxies, run by a model on real processes | current |
+| [breaking-version-6-leases-and-streams](breaking-version-6-leases-and-streams.md) | Trying to break cluster version 6: upgrades, leases, streams and revert | current |

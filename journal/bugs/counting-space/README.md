@@ -16,4 +16,4 @@
 | [quota-rule-loses-retention-after-a-restart](quota-rule-loses-retention-after-a-restart.md) | A quota by the manual's rule does not keep the whole retention | fixed |
 | [space-alarm-stays-after-deleting-everything](space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use | fixed |
 | [space-alarm-stays-on-an-empty-store](space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted | fixed |
-| [file-once-did-not-shrink-in-time](file-once-did-not-shrink-in-time.md) | A file once did not shrink within 30 s | open |
+| [file-once-did-not-shrink-in-time](file-once-did-not-shrink-in-time.md) | A file once did not shrink within 30 s | fixed |

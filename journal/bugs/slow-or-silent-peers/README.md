@@ -37,3 +37,4 @@
 | [command-repeats-an-order-in-doubt](command-repeats-an-order-in-doubt.md) | `leases`, `quota` and `rate` sent an order again whose outcome was unknown | fixed |
 | [region-repeats-an-order-in-doubt](region-repeats-an-order-in-doubt.md) | `region` sent an order again whose outcome was unknown | fixed |
 | [stopping-a-leader-on-slow-disks](stopping-a-leader-on-slow-disks.md) | Stopping a leader on slow disks costs leases | open in part |
+| [fetch-waits-for-a-dead-leader](fetch-waits-for-a-dead-leader.md) | A voter waited 2 s for a file from a leader that had died | fixed |

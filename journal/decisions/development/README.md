@@ -14,5 +14,6 @@ The research, the benchmark, the checkers and the shape of the code.
 | [crash-points](crash-points.md) | Cutting the power at any disk step, without root | current |
 | [splitting-by-owner](splitting-by-owner.md) | Making `replica` only wire, gathering time limits, and what was left large | current |
 | [unreleased-work](unreleased-work.md) | The work that was taken out, and which of its fixes came back | current |
-| [shorter-ci](shorter-ci.md) | Running each test once | current |
+| [shorter-ci](shorter-ci.md) | Running each test once | replaced in part |
 | [steady-tests](steady-tests.md) | Why the untagged tests failed now and then, and what found each cause | current |
+| [light-and-timed-tests](light-and-timed-tests.md) | Light tests share cores, and timed ones run alone | current |

@@ -1,6 +1,6 @@
 # Running each test once
 
-**Status:** current.
+**Status:** replaced in part, by [light and timed tests](light-and-timed-tests.md).
 
 **The problem.** `.ci/run` took 2,401 s on 32 cores. The untagged scenarios ran four times, once for each step, and the long ones ran four at a time on a machine that was mostly idle.
 Two holes went with it. With a changed server, a scenario printed `ok (cached)`. And `-race` reached a scenario's client, but not its servers.
