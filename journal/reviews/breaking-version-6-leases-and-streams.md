@@ -37,6 +37,8 @@ Another 24 clients granted leases, never renewed them, and asked any replica for
 | A rolling upgrade with drains during a migration from etcd 3.5 with users, a restart of one of etcd's members, and the cut | Every promise held |
 | Reads before the cut, with 1,000 users and 1,000 roles, and two new roles a second on etcd | 12 of 106 were refused, against none of 223 on release 5. That is the [accepted cost](../decisions/operations/rights-before-the-cut.md). A watch went on |
 
+After the fixes, the runs with failing leaders, slow syncs and a migration were repeated, and so was a fleet's return from an outage of 130 s. All held.
+
 ### Earlier cases
 
 The scripts that showed earlier bugs were run again, but for those on rollbacks, forks, founding and recovery. The builds were from the middle of this work. 141 passed. One of those needed a second run, since etcd timed out in its set-up. The others:
