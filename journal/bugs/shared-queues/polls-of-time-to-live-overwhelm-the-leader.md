@@ -20,6 +20,9 @@ A replica refuses past 16,384 leases in progress. The leader makes one call to e
 Release 5 takes one lease in a call. Below cluster version 6 it is asked that way, 128 calls at a time.
 The first version left out the timers of its members for any batch of two or more, which a model-run test of the upgrade found.
 
+**Result.** The same load, with the voters on two cores and the load on two: no lease ended and no call failed in three runs, and the slowest read took 124 to 198 ms. The old code lost 198 of 200 leases there.
+The original arrangement leaves the load one core of four. On a busy machine that starved it in five runs of six, and with plain reads too. In the sixth nothing was lost, but a read took 1.3 s.
+
 ## Every call that goes to the leader
 
 | Call | Batched | Bounded by |
