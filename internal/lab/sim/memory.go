@@ -51,7 +51,9 @@ func (o operator) revertWithMemory() {
 		o.must(errors.New("a replica answers, though no operator has chosen a history"))
 	}
 	// A reverted voter that has missed the later write may have been exposed, and has no disk to choose from.
-	o.choose(pick(o.random, behind), saved, o.machines...)
+	chosen := pick(o.random, behind)
+	o.choose(chosen, saved, chosen)
+	o.read(saved, o.machines...) // all have stopped, so one choice must be enough
 	o.requireAbsent(lost, keeper)
 	if !keeper.disk.holds(lost.value()) {
 		o.must(fmt.Errorf("%s has deleted writes that the other voters lost", keeper.name))
