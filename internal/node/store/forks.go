@@ -55,12 +55,16 @@ func (s *Store) AddMarks(marks ...datadir.Mark) error {
 // ReviewMarks drops the marks that a choice in the file has named, and saves the rest if that is still to be done.
 func (s *Store) ReviewMarks() error { return s.updateMarks(nil) }
 
-// DropMarks is for a disk with no entries that goes to another cluster, which the conflict does not concern.
-func (s *Store) DropMarks() error {
+// ChangeCluster gives a disk with no entries to a cluster. It drops the marks, which do not concern that one.
+func (s *Store) ChangeCluster(cluster uint64) error {
 	s.forks.mu.Lock()
+	defer s.forks.mu.Unlock()
+	err := s.UpdateIdentity(func(id *datadir.Identity) { id.Cluster, id.Marks = cluster, nil })
+	if err != nil {
+		return err
+	}
 	s.forks.marks.Store(new([]datadir.Mark))
-	s.forks.mu.Unlock()
-	return s.ReviewMarks()
+	return nil
 }
 
 func (s *Store) updateMarks(added []datadir.Mark) error {
@@ -70,7 +74,9 @@ func (s *Store) updateMarks(added []datadir.Mark) error {
 	before := s.Marks()
 	var open []datadir.Mark
 	for _, m := range slices.Concat(before, added) {
-		if !slices.Contains(choice.GivenUp, m.Name) && !hasMark(open, m) {
+		// A mark of another cluster's epoch was on its way while the disk changed its cluster.
+		outdated := m.Name.Term != 0 && m.Name.Cluster != s.Identity().Cluster
+		if !outdated && !slices.Contains(choice.GivenUp, m.Name) && !hasMark(open, m) {
 			open = append(open, m)
 		}
 	}

@@ -1,0 +1,24 @@
+package store_test
+
+import (
+	"testing"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
+)
+
+// Promises: fork-11.
+func TestAMarkThatArrivesAfterAChangeOfClusterStopsNothing(t *testing.T) {
+	d := storetest.Found(t, store.Retention{}, self)
+	mark := datadir.Mark{Name: epoch.Name{Cluster: storetest.Cluster, Term: 2, ID: 7}, Foreign: true}
+	must(t, d.AddMarks(mark))
+	storetest.Equal(t, "stopped in its own cluster", d.Forked(), true)
+
+	must(t, d.ChangeCluster(storetest.Cluster+1))
+	storetest.Equal(t, "stopped after the change", d.Forked(), false)
+	must(t, d.AddMarks(mark))
+	storetest.Equal(t, "stopped by the late mark", d.Forked(), false)
+	storetest.Equal(t, "saved marks", len(d.Identity().Marks), 0)
+}
