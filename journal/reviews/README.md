@@ -42,3 +42,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [jobs-and-fast-paths](jobs-and-fast-paths.md) | A model-run pass over every reader that can meet a job, and over the bounds of the fast paths | current |
 | [leads-about-clients](leads-about-clients.md) | Ten leads about clients and proxies, run by a model on real processes | current |
 | [breaking-version-6-leases-and-streams](breaking-version-6-leases-and-streams.md) | Trying to break cluster version 6: upgrades, leases, streams and revert | current |
+| [breaking-the-five-rules](breaking-the-five-rules.md) | Breaking the five rules on rollbacks and forks | current |

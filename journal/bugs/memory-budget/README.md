@@ -38,3 +38,4 @@
 | [late-sweep-takes-a-reader-for-stalled](late-sweep-takes-a-reader-for-stalled.md) | After a late sweep, a steady reader was taken for stalled | fixed |
 | [small-request-of-many-messages](small-request-of-many-messages.md) | A small request that decoded to many messages escaped the budget | fixed |
 | [a-look-at-a-large-value-takes-its-room](a-look-at-a-large-value-takes-its-room.md) | Each read of a large value took its room once for nothing | fixed |
+| [weighing-a-write-reads-its-values](weighing-a-write-reads-its-values.md) | Weighing a write read each value that it would copy | fixed |
