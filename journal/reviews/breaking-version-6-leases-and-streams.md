@@ -70,6 +70,30 @@ The diffs of the tests for streams, tokens, endpoints, locks, revert and migrati
 | `TestTokenFromBeforeTheThirdVersionProvesItsPassword` | This expected failure went, but not what it showed: logins after a full stop still queue for bcrypt. The page on upgrades says so |
 | The case of a space alarm that lifts the fence of etcd 3.5 | Its copy accepts a refused cut, if that leaves no alarm and its advice works. The advice raises the quota, so the large put no longer nears it. That is sound, since no cut is made near a quota any more. The copy passes |
 
+## A starved leader's hand-over, and the fault runs' limit for leases
+
+This later check was also run by a model, on a busy machine. Three voters, one with a higher priority, had 40,000 leases held by one Go client, and 16 writers. Each row is one run of two builds side by side, for 10 to 40 s. A paused voter ran for 5 ms between pauses.
+
+| Squeeze | TTL | Compared with | Leases given up: without, with [the hand-over](../decisions/leases/starved-leader-hands-over.md) | Hand-overs |
+|---|---|---|---|---|
+| Leader alone, pauses of 150 ms | 3 s | Release 5 | 26,729, 0 | 1 |
+| All, pauses of 45 ms | 3 s | Release 5 | 0, 40,000 | 3 |
+| All, pauses of 70 ms | 3 s | Release 5 | 5,374, 29,540 | 2 |
+| The same again | 3 s | Release 5 | 0, 27,260 | 3 |
+| All, pauses of 70 ms | 5 s | Release 5 | 0, 0 | 5 in 35 s |
+| All on one core with 12 busy loops | 5 s | Release 5 | 0, 4,555 | 2 |
+| All on one core with 6 busy loops | 3 s | Release 5 | 0, 0 | 2 |
+| All, pauses of 70 ms | 3 s | The same build without it | 0, 4,138 | 2 |
+| All, pauses of 60 ms | 3 s | The same build without it | 0, 0 | 2 |
+| All, pauses of 55 ms | 3 s | The same build without it | 40,000, 40,000 | 2 |
+
+In the last row both builds also failed writes, for a reason that was not found. No other run failed a write. Six more pairs had no hand-over and lost nothing, among them all voters on one core with no busy loops. One pair did not start, since its ports were taken.
+
+**When all voters are starved alike, the hand-over costs leases that staying would keep.** Each voter hands over once in 30 s, so the lead goes round within a second and then rests. Without it, no run changed its term under the squeeze. Priorities caused no fight: a leader that was starved alone did not get the lead back in 40 s.
+The leader never asks whether its successor is better off. Until it does, the review advises taking the hand-over out, since voters that share a machine or a quota are starved together.
+
+**The limit in `torture/settle.go`** was only read. A lease that never ends still fails, after 158 s at most. But the limit is looser than lease-3: it is capped by the run's length, not the outage's. Where the voters can be asked, it trusts the wait that they announce, so one that is too long passes. Where they cannot, it allows the run's length, or 148 s for a second load, even with no outage.
+
 ## Not tried
 
 - Real jetcd, Node or Python clients, beyond the earlier cases that imitate or use them.
