@@ -87,7 +87,6 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 		start(r.leases.Expiry.Timers.Run)
 		start(r.leases.Expiry.BorrowTimers)
 		start(r.leases.Expiry.Redials.Run)
-		start(r.leases.Starvation.Run)
 	}
 }
 

@@ -87,7 +87,7 @@ func (rp *reporter) report() report {
 		Committed: rp.positionOf(status.GetCommit()), Term: status.GetTerm(), Disputed: n.Store.Disputed(), Cleared: n.Store.Identity().Cleared,
 		Last: n.Store.LastIndex(), LastTerm: n.standstill.ownTerm(), Unproven: !n.prover.proven.Load(), Waiver: n.standstill.waiver,
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
-		PriorityWaived: n.Succession.waivesPriority(), Unheard: rp.unheard(),
+		PriorityWaived: n.Succession.priorityWaived.Load(), Unheard: rp.unheard(),
 		WaitsForAll: true, Changing: n.changes.unapplied(status), WaiverFloor: n.standstill.floor,
 	}
 }

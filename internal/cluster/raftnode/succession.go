@@ -19,21 +19,12 @@ type Succession struct {
 	node              *Node
 	prioritiesIgnored atomic.Bool
 	priorityWaived    atomic.Bool
-	waivedUntil       atomic.Pointer[time.Time]
 	// began is when the hand-over under way was first seen, or zero. It is used inside drive.
 	began time.Time
 }
 
 // WaivePriority says whether a leader is to take this node's priority for zero when it passes on the lead.
 func (s *Succession) WaivePriority(waive bool) { s.priorityWaived.Store(waive) }
-
-// WaivePriorityFor does so for a time, whatever WaivePriority says.
-func (s *Succession) WaivePriorityFor(d time.Duration) { s.waivedUntil.Store(new(time.Now().Add(d))) }
-
-func (s *Succession) waivesPriority() bool {
-	until := s.waivedUntil.Load()
-	return s.priorityWaived.Load() || until != nil && time.Now().Before(*until)
-}
 
 // IgnorePriorities says whether this node keeps the lead though another voter outranks it.
 func (s *Succession) IgnorePriorities(ignore bool) { s.prioritiesIgnored.Store(ignore) }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -25,8 +24,6 @@ const (
 type renewalLine struct {
 	commit     func(context.Context, []state.KeepAlive) state.Result
 	commitTime func() time.Duration
-	// queued is raised when keep-alives have to wait.
-	queued wait.Signal
 
 	mu       sync.Mutex
 	underWay int
@@ -58,7 +55,6 @@ func (l *renewalLine) renew(ctx context.Context, all []state.KeepAlive) state.Re
 	}
 	seats, parcels := l.join(ctx, all)
 	defer l.leave(parcels)
-	l.queued.Raise()
 	result := state.Result{TTLs: make([]int64, len(all))}
 	for p := range parcels {
 		select {

@@ -58,7 +58,7 @@ A leader that ran for a sixth of the time lost nothing in one run, so it gets a 
 The leader's applier got about 0.8 s in 13 s. Keep-alives took 0.6 s of that, and steps 0.2 s.
 Resting for eight times a slow round's delay, while keep-alives queue, still lost leases in 4 of 6 runs, so it was not kept.
 Left to try: Go's client asks again every 500 ms for each lease that has no answer, and the leader applies every repeat.
-`TestManyShortLeasesOutlastALeaderThatHardlyRuns` showed the limit, until [such a leader handed over](../../decisions/leases/starved-leader-hands-over.md).
+`TestManyShortLeasesOutlastALeaderThatHardlyRuns` shows the limit, and is expected to fail.
 
 **Why repeats tip it.** In a profile of that load with no starving, the leader's applier took 4.5% of a core, and the test leaves it 8.3%. Once answers are 500 ms late, the repeats more than double the load.
 So the margin is the processor's speed: 24 of 24 runs passed on a quiet machine, for f7ed10af and c54a7f96 alike, and 1 of 6 on four free cores of an overloaded one.

@@ -1,6 +1,6 @@
 # Repeated keep-alives tipped a slow leader over
 
-**Status:** fixed. A leader that is too slow for the keep-alives themselves now [hands over](../../decisions/leases/starved-leader-hands-over.md).
+**Status:** fixed. A leader that is too slow for the keep-alives themselves is still a [known issue](../../../docs/known-issues.md#a-starved-leader-costs-short-leases).
 
 **Found by** `TestManyShortLeasesOutlastAJobOnAStarvedLeader`, in a full run of CI.
 

@@ -14,4 +14,4 @@ Renewals, the lease clock and keeping leases through trouble.
 | [lease-hold](lease-hold.md) | Holding leases when a fleet falls silent, with keep-alives that write nothing | current |
 | [direct-renewals](direct-renewals.md) | On slow disks, leases are renewed without the log | current |
 | [waiting-for-redials](waiting-for-redials.md) | After an outage, leases wait for clients to dial again | current |
-| [starved-leader-hands-over](starved-leader-hands-over.md) | A starved leader hands over | current |
+| [starved-leader-hands-over](starved-leader-hands-over.md) | A starved leader hands over | replaced |

@@ -1,6 +1,9 @@
 # A starved leader hands over
 
-**Status:** current.
+**Status:** replaced: it was taken out again. Commit 3bf2f8d1 has the code.
+
+**Why it went.** [A model-run test](../../reviews/breaking-version-6-leases-and-streams.md#a-starved-leaders-hand-over-and-the-fault-runs-limit-for-leases) starved all voters alike. The lead then went round, and 4,138 to 40,000 leases were given up in five runs, where a leader that stayed lost 0 to 5,374.
+Voters that share a machine or a quota are starved together, so that is the likelier case. A next try must ask whether the successor is better off. What follows is the entry as it stood.
 
 **Problem.** A leader that ran for a seventieth of the time kept its office, since it still sent heartbeats and its applier still moved. Go's client gave up 2,061 to 8,250 of 40,000 leases of 3 s, in four runs of four.
 [Cheaper keep-alives](cheap-keep-alives.md) and [merging their repeats](../../bugs/shared-queues/repeats-tip-a-slow-leader.md) had only moved that limit.
