@@ -13,11 +13,11 @@ import (
 )
 
 // goDark has the client's socket drop every packet that comes, so that it acknowledges none.
+// It demands a higher time to live than packets are sent with. A packet filter would need root on newer kernels.
 func (c *rawClient) goDark() {
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	var err error
 	_ = must(c.conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
-		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, math.MaxUint8)
 	})
 	if err != nil {
 		c.t.Fatal(err)
