@@ -216,7 +216,6 @@ func alterations(token string) []string {
 }
 
 func TestPasswordsStayOutOfTheLog(t *testing.T) {
-	t.Parallel()
 	n := newNode(t)
 	n.enableAuth()
 	for _, req := range []proto.Message{

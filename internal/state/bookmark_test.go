@@ -34,7 +34,6 @@ func (w *world) busyTxn(t *rapid.T, depth int) *pb.TxnRequest {
 
 // One replica always has the last step's bookmark, and the other never.
 func TestStepsEndAlikeWithABookmarkAndWithout(t *testing.T) {
-	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{newModel(), newNodeAt(t, compat.First), newNodeAt(t, compat.First)}
 		w.apply(t, RaiseVersion(rapid.SampledFrom([]compat.Version{compat.Fifth, compat.Fourth}).Draw(t, "version")), func() {})
@@ -106,7 +105,6 @@ func TestDeletingARangeOfDeadKeysAgainTakesNoMoreSteps(t *testing.T) {
 }
 
 func TestDeletionAroundAnEmptiedRangeGoesOnWhereItSpilled(t *testing.T) {
-	t.Parallel()
 	n := newNode(t)
 	n.crowd(8000)
 	b := n.BeginLarge(t.Context())

@@ -31,7 +31,6 @@ func (n *node) page(t *testing.T, querier *Querier, req *pb.RangeRequest) (count
 }
 
 func TestPagesCountExactlyWhateverIsRemembered(t *testing.T) {
-	t.Parallel()
 	const total = 6 * milestoneSpacing
 	n, querier, random := newNode(t), new(Querier), rand.New(rand.NewPCG(1, 2))
 	n.fill(total, func(i int) *pb.PutRequest { return put(numbered(i), "v") })

@@ -26,7 +26,6 @@ func usualWrites() []proto.Message {
 }
 
 func TestTheDecoderAgreesWithProtobuf(t *testing.T) {
-	t.Parallel()
 	var d requestDecoder
 	random, taken := rand.New(rand.NewPCG(1, 2)), 0
 	for range 10_000 {
@@ -59,7 +58,6 @@ func TestTheDecoderAgreesWithProtobuf(t *testing.T) {
 }
 
 func TestNestedTransactionsDecodeAsProtobufDoes(t *testing.T) {
-	t.Parallel()
 	inner := txn(append(usualWrites(), &pb.RangeRequest{Key: []byte("a"), Limit: 3, CountOnly: true})...)
 	whole, _ := proto.Marshal(&pb.TxnRequest{Success: txn(inner, txn()).Success, Failure: inner.Success})
 	for bit := -1; bit < 8*len(whole); bit++ {

@@ -104,7 +104,6 @@ func (n *node) countAll() int64 {
 }
 
 func TestDeletingALargeRangeAgainTakesNoMoreSteps(t *testing.T) {
-	t.Parallel()
 	steps := func(version compat.Version, times int) int {
 		n := newNodeAt(t, version)
 		n.putKeys(10000)

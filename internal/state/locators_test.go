@@ -12,7 +12,6 @@ import (
 
 // Promises: read-8.
 func TestPartialFileIsTheSameThoughMemoryIsShort(t *testing.T) {
-	t.Parallel()
 	n := newNode(t)
 	n.do(nest(forKeys(140_000, func(key string) proto.Message { return put(key[3:]+key[:3], "") })))
 	view := n.Pin()

@@ -32,7 +32,6 @@ func (n *node) isLong(req proto.Message, wantReply bool) bool {
 }
 
 func TestCommandThatSpillsGivesTheSameStateEventsAndReply(t *testing.T) {
-	t.Parallel()
 	for name, req := range map[string]proto.Message{
 		"range": del("k", "l"),
 		"lease": &pb.LeaseRevokeRequest{ID: 1},
@@ -71,7 +70,6 @@ func TestCommandThatSpillsGivesTheSameStateEventsAndReply(t *testing.T) {
 }
 
 func TestReplicasAgreeOnWhichCommandsAreLong(t *testing.T) {
-	t.Parallel()
 	comparisons := txn(put("a", ""))
 	for range 100 {
 		comparisons.Compare = append(comparisons.Compare, &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l"), Result: pb.Compare_GREATER})

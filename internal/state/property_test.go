@@ -23,7 +23,6 @@ func TestAgainstModel(t *testing.T) {
 	if steps := flag.Lookup("rapid.steps"); steps.Value.String() == steps.DefValue {
 		_ = steps.Value.Set("60")
 	}
-	t.Parallel() // only now, since other tests read that flag
 	rapid.Check(t, func(t *rapid.T) {
 		w := &world{model: newModel(), prompt: newNode(t), crawling: newNodeSweeping(t, crawlingSweep)}
 		t.Repeat(map[string]func(*rapid.T){

@@ -99,7 +99,6 @@ func drawQuotaWrite(t *rapid.T, depth int) proto.Message {
 //
 // Promises: access-17.
 func TestQuotasRefuseExactlyWhatWouldOutgrowThem(t *testing.T) {
-	t.Parallel()
 	patterns := rapid.SampledFrom([]string{"a", "a/", "a/a", "a/*/", "a/b/", "*/", "*/b/", "*/*/", "*/*/a", "b/ab/"})
 	limits := func(most int64) *rapid.Generator[int64] { return rapid.Int64Range(quota.Unlimited, most) }
 	rapid.Check(t, func(t *rapid.T) {

@@ -80,7 +80,6 @@ func TestLongestKeyIsStoredAndLongerOnesAreRefused(t *testing.T) {
 }
 
 func TestLargeDeletionsTakeOneRevisionAndAreSweptWhole(t *testing.T) {
-	t.Parallel()
 	const count = 3 * sweepStepRecords
 	for _, deletion := range []proto.Message{del("k", "l"), &pb.LeaseRevokeRequest{ID: 1}} {
 		n := newNode(t)

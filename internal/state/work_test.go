@@ -23,7 +23,6 @@ func hundredTimes(req proto.Message) *pb.TxnRequest {
 }
 
 func TestLeaderForeseesLongCommands(t *testing.T) {
-	t.Parallel()
 	n := newNode(t)
 	n.crowd(2000)
 	comparisons := txn(put("a", ""))
