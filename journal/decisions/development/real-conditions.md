@@ -4,7 +4,7 @@
 
 The [three fleets](three-fleets.md) held 250,000 machines in plain text, on a fresh file and over loopback. Nobody runs a fleet that way.
 With TLS and users alone, a separate generator found 125,000, 160,000 and under 31,000. Work on speed would have been steered by a benchmark that hid its largest costs.
-[Benchmarking](../../../docs/internals/benchmarking.md#real-conditions) lists the conditions.
+[Benchmarking](../../../docs/internals/benchmarking.md#real-conditions) lists the conditions, and [the runs](../../measurements/fleets-under-real-conditions.md) have the figures.
 
 ## Links and distance
 
@@ -100,4 +100,4 @@ Eight cores took 4.2 to 5.7 s for the crowd, and longer the more machines they p
 
 - The prepared file is made on loopback, which is down in a new namespace. The first run waited five minutes for a healthy replica.
 - One authority signed both clients and peers. The server rightly refused to turn authentication on until the peers' name was pinned.
-- Three Kubernetes runs failed on writes before their fault, at 150,000 to 225,000 machines. The set-up had just written about 20 GB, so it now waits for the cleaner and syncs the file system. The runs show whether that was the cause.
+- Three Kubernetes runs failed on writes before their fault, at 150,000 to 225,000 machines. The set-up had just written about 20 GB, so it now waits for the cleaner and syncs the file system. None has failed so since, but that cause is not proven.
