@@ -1,123 +1,91 @@
 # Status
 
-As of 2027-01-08. All tests and reviews named here were model-run.
-
-## Bugs, as of 2027-01-09
-
-Losses and wrong answers remain: see the [known issues](../docs/known-issues.md). The latest model-run testers made [eleven finds](reviews/breaking-the-fixes-since-f7ed10af.md#a-fourth-search). Seven are fixed, three in part, and one is open.
-
-**No full run of CI has covered the changes since c1fa1fbd.** On that commit CI failed one test, whose [cause is fixed](bugs/client-libraries/node-shut-out-as-the-leader-returns.md). Later fixes ran only the tests near them.
-
-Worst first:
-
-1. **Losses and wrong answers with a fix left to try.** Each takes reverted machines.
-   A lone member does not stop reverted voters if half or fewer of its own are among them. An original majority [still yields](bugs/forked-history/original-majority-yields-to-a-revived-log.md) to a false one that added a voter. The leader's commit index in each epoch might settle both.
-   A revert [from one restore to an earlier](bugs/forked-history/revert-to-before-a-restore.md) passes for a new restore. A forced promotion [ranks forked disks by length](bugs/ranking-disks/forked-disks-after-a-compaction.md) beside f7ed10af, or if one was set aside.
-2. **Lost leases.** [Stopping a leader on slow disks](bugs/slow-or-silent-peers/stopping-a-leader-on-slow-disks.md) has had no attempt, and nor has the hold that misses part of a Node fleet. Three attempts at the lease of five syncs failed.
-3. **No tester has run** a30be261, 2984fe7b, 073615ca, 0018364b, aaf11dfc, 34661282 or 57ff8aa2, nor [some earlier fixes](reviews/breaking-the-fixes-since-f7ed10af.md#a-third-search). aaf11dfc sends writes again, so try it first.
-4. **The last checks.** On dd1690e1, two recorded runs under faults kept every promise that their checker judges, which leaves out the 500 ms limit, write-3, and lease-4 to lease-6. Upgrades from f7ed10af and 9055fe2 under load, the data of all four releases, lint and the release step passed too.
-   The cases have not run on the final build. Nor have the timings: the brief's load and the Kubernetes fleet were timed at ee07c37f, the direct fleet at 548362dd, and the proxied fleet never.
-5. **Tests that may be unsteady.** Each of these has failed once, most on busy cores: `TestAFailedLeaderCostsASecondAndNoWriteItsOutcome`, `TestOverloadSparesRaftAndKeepAlives`, `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` and [the test of shrinking](bugs/counting-space/file-once-did-not-shrink-in-time.md).
-   `TestManyShortLeasesOutlastAJobOnAStarvedLeader`, the floods of nested transactions and `TestHugeDeletionStopsNoReadAndTakesBoundedMemory` fail on shared cores.
-6. **Promises and tests that are weaker than they were.** disk-5 excepts a last batch with no write: marking every batch lost 3 of 9 leases. At version 3, a container's restart counts as a reboot. The limits of writes now name HAProxy's repeats.
-   [Some](reviews/breaking-the-fixes-since-f7ed10af.md#tests-that-are-looser) [tests](reviews/changed-tests-since-b933dafb.md) reach less, as does `renewUntil`. The API tests still repeat a refused login, and the timed switch of regions still runs without jobs.
-   After a revert, replicas rejoin only once an operator has chosen a history. A replica that lost its disk must be given up in a recovery.
-7. **Not attempted.** The limit of 500 ms, lists at a lagging replica, exchanged and copied volumes, and the two ways to stop another store. Calls have no single door, though tests walk every method and page.
-   Simulator seeds 30 and 7048 have no verdict. [Drawing features together](reviews/features-together.md) caught five of ten bugs whose fixes were taken out. CI runs no scenario under the race detector.
-
-### Open bugs with no test
-
-- `LeaseTimeToLive` misses the timer of a voter that is out of reach, and so can overstate. That is by reading.
-- A deposed leader that swaps leaves a write in doubt if the file may hold it, below version 4, or when a file overtakes the applier.
-- Before a cut, a dark leader of etcd costs short leases, and a lease that was just revoked on etcd itself can get a renewal.
-- Behind HAProxy's `mode http`, a write can apply twice.
-- Below version 5, an empty Txn needs no login, a frozen store takes changes of users, and a restarted leader forgets a hold's end. A token from then, with a backup, allows fast guesses at its password.
-- A revision of over 32 MiB makes a lagging replica act as if cut off. Behind grpc-proxy, a change to one user can end others' watches.
-- Starved voters pass for a full network, and refuse writes.
-
-### The cases
-
-All 173 ran on 548362dd, and 168 passed. The dark endpoint failed, and is argued to be a limit.
-The other four passed on 672de450 in adapted copies: three of forced promotions with `--give-up`, and `read-replica-misses-events-after-a-neighbours-file` with one `swapline resume`. That also skips revisions, which could hide the case's first symptom. Cases that mount a fixed path need a fresh `/run`.
-
-Version 5's lists of lock calls changed their format after 44b830e7, which was never released. Its data does not open.
-
-[The testers' runs and leads](reviews/breaking-the-fixes-since-f7ed10af.md) and [what the fixes cost](measurements/cost-of-the-fixes-since-f7ed10af.md) have their own pages.
-
-## Machines held
-
-The target is 250,000 in each fleet, and the goal 500,000. e0a1d19b held 250,000 in nine runs of nine on a quiet host, and in three of nine on a host that kept 4 to 13 processors waiting.
-The third release held it in none of twelve. Each fleet also held 325,000 in its one run.
-On another machine, with the recorder beside them, two runs of four held 250,000. In both misses the host kept only 1 to 1.5 processors waiting.
-[Performance](../docs/performance.md) has the figures, and each target that was met or missed.
-
-## Next, in order
-
-1. **A real network.** [On separate machines](measurements/fleets-on-separate-machines.md#a-third-time-the-tunnels-or-the-server) only 50,000 were held, once in two runs, since a stream there carries under 205 MB/s and 250,000 need 950.
-   Moving a returning replica's watchers would not help one stream that is owed that much. Compressing events might.
-2. **Writes:** at 60,000 a second, a replica catches up only while [the shared disk](decisions/storage/bytes-for-a-write.md) gives over 610 MB/s. At 500,000 machines the applier is the limit.
-3. **TLS:** [the direct fleet fails at 190,000](measurements/fleets-under-tls.md), on handshakes and collections.
-4. **Reads over 500 ms:** [after a power cut](decisions/failover/after-a-power-cut.md), at five times the load, in the direct fleet's dark zone, and [on a full link](bugs/shared-queues/reads-wait-behind-events.md).
-5. **[A read's cost](decisions/reads/cost-of-a-read.md):** pipelined reads, and the median and CPU beside the peers, all miss their targets.
-6. **Worse than the third release, at 8 GB:** steady write p99 was about double in two runs of three, for a cause that is not known, and a swap takes a fifth more memory.
-7. **Not run on the final build:** `bench wide`, the scenes `watchers`, `push`, `forgotten` and `cold`, and each failure in more than one fleet. No build has had 30 minutes at 250,000. [Thirteen were level](measurements/toward-250000.md#thirteen-minutes-and-the-failures-again), but for a file that crept by 4%.
-8. **Shape:** `read.Reader`, `store.Store`, `state.update` and `watch.Hub` each have 60 to 70 methods. Two new peer calls, `CallClaim` and `CallMigrate`, use JSON.
-
-## Built for cluster version 4
-
-| Area | What |
-|---|---|
-| Identity | A restarted voter proves its disk. Epochs, digests that outlast the log, and one comparison of histories. A store ID, `init`, one decision for a start, and sealed files |
-| Upgrades | Rolling from the third release only, samples of all three releases, and `upgrade hold` |
-| Leases | Jobs of short steps, one route, one verdict on health, keep-alives that write nothing, and borrowed timers |
-| Writes | An applier of 2 to 3 µs a write, a parallel flusher, one sync a batch, reused log files, and writes whose fate is known |
-| Swaps | The difference between files, a hold that follows the file's size, and a file that overtakes a slow applier |
-| Watches and reads | Groups of like watchers, paced borrowing, spread broadcasts, and a least share for each class in an overload |
-| Placement | Zones, a preferred leader, `drain`, discovery, balanced watches and [partial replicas](decisions/topologies/partial-replicas.md) |
-| Operators | `top`, the log of calls, quotas, rate limits, fairness, the lease hold, [a standby region](reviews/review-of-the-standby-region.md), [`revert`](decisions/operations/revert.md) and [the archive](decisions/operations/archive.md) |
-| etcd | [Live migration](decisions/operations/live-migration.md), request limits, the JSON gateway, Lock and Election, etcd's settings, export, the image, manifests and dashboard |
-| Checking | The simulator, the three fleets, scenes for each failure, and [a shorter CI](decisions/development/shorter-ci.md) |
+As of 2027-01-10. All tests and reviews named here were model-run. Cluster version 6 is unreleased, and may still change.
 
 ## Losses and wrong answers
 
-The five that the third release left open are fixed: starved leases, two reverts, a login in an upgrade, and a read replica that starts beside a dispute.
-Reviews found and fixed three more in unreleased features: [two in the archive's restore](reviews/review-of-the-archive-and-revert.md), and [leases that ran out in a slow switch of regions](reviews/review-of-the-standby-region.md#followed-up).
-The nine that the README names cannot be detected from inside, lie wholly in older releases, or are a client's doing.
+None is known inside [the fault model](../docs/guarantees.md#the-fault-model), but for the leases and the untested cases in the [known issues](../docs/known-issues.md). That page has 29 bugs with a test, 5 faults of clients, and 7 cases with no test.
 
-## Costs that were accepted
+- **Leases that can still be lost:** of 3 s at a starved leader, at a muted endpoint or behind two that are cut off; across a change of leader when a sync takes a tenth of the TTL; and at an etcd that pauses before a migration's cut.
+  [A hand-over for starved leaders](decisions/leases/starved-leader-hands-over.md) was built and taken out again. For the muted endpoint, options were weighed and none was built.
+- **New since release 5:** Go's client can give a lease up while a huge revocation list holds the port.
+- **With no test:** an etcd that is rolled back with its memory during a migration; two forced promotions ordered by their clocks.
 
-- A bare majority with a rebooted voter waits for one more voter, or for `swapline resume`. A leader's word alone proves no disk, and absent voters are not logged: neither was safe.
-- [One sync a batch](decisions/storage/one-sync.md) leaves 250 ms in which disks that lie about a sync can go unnoticed. Honest disks lose nothing: see [the review](reviews/review-of-the-log.md).
-- A leader that no majority hears for 0.5 s is replaced, where it was 0.85 s. A busy replica may hold a keep-alive's answer for 25 ms. Packing the log costs about 4% of CPU.
-- A heavy load keeps more garbage in the file, and up to about 1 GB more in memory. Pacing batches by commits costs 6% more CPU.
-- The log is held by the file's size, and is not streamed beside the file. The watch hub is not sharded, since grouping was enough.
-- Below version 4, an upgraded leader refuses a write of over about 130,000 deletions, and puts off an expiry of that size. About 350 lines serve only an inherited long write.
-- A million keys take 2 to 3 s to delete, and other writes wait. A write's reply that takes over 7 s to read ends in an error which says that the write was applied.
-- A stop waits 15 s for a job, where it waited 18. A watch whose client has one endpoint may be moved twice an hour.
-- A planned switch of regions keeps the old region's last voter until another replica there serves, or an operator stops it.
+| Work | Entries |
+|---|---|
+| The five rules on rollbacks | [Prove, or wait](decisions/membership/prove-or-wait-for-everyone.md), [two counters](decisions/membership/two-counters.md), [forks wait for an operator](decisions/membership/forks-wait-for-an-operator.md), [replaced clusters](decisions/membership/listing-replaced-clusters.md). The model is in `internal/lab/forkmodel` |
+| No mixed clusters below version 5 | [Serve from version 5](decisions/operations/serve-from-version-5.md) |
+| Leases | [Waiting for redials](decisions/leases/waiting-for-redials.md), [direct renewals](decisions/leases/direct-renewals.md) |
+| `revert` and the migration | [A condition that sees deletions](decisions/operations/unchanged-since.md), [refusals](decisions/operations/refusals-before-the-cut.md), [rights](decisions/operations/rights-before-the-cut.md) |
+| The benchmark | [Real conditions](decisions/development/real-conditions.md) |
+| The code and CI | [One row for each method](decisions/api/one-door.md), [light and timed tests](decisions/development/light-and-timed-tests.md) |
+| Attempts to break it | [The five rules](reviews/breaking-the-five-rules.md): no loss, five other finds. [Leases, streams and upgrades](reviews/breaking-version-6-leases-and-streams.md): nine finds |
 
-## Leads
+### Promises that became narrower
 
-These have no entry in the known issues, since none is known to break a promise.
+By decision: write-4, reboot-3, fork-1, fork-2, fork-5, fork-7, install-3, lease-9, move-2, upgrade-1 and upgrade-2. These followed from the same work, and were not decided beforehand:
 
-- Simulator seeds 65 and 91016 missed their time for writes to be back, by 0.1 s in one run of 20 and by 0.4 s in one of 7. Seeds 30 and 7048 did so once. A seed does not fix the order of goroutines.
-- Five tests on real processes [fail on saturated cores](bugs/faulty-tests/margins-of-tests-on-processes.md), so `.ci/run` needs an idle machine.
-- The script in which one user floods writes has about 2 ms of margin. It failed two of fifteen runs after its fix, once on an overloaded machine and once for a cause that is not known.
-- `silence-leader` and `dark-zone` passed their gates, with 49,000 and 44,000 writes refused. Nobody looked into which replicas refused them.
-- A health check on a voter takes raft's lock. That was not measured with thousands of clients that watch gRPC's health service.
-- In `bench wide`, `crowded-swap` may be 12% slower than in the third release.
-- Longer batches while many clients connect (37461618) save 3% of CPU, and no gain in latency was shown.
-- With slow commits, fairness slows a busy honest user beside another: p99 164 ms at 80 ms a commit, in a model. Rate limits count at each replica.
-- The simulator does not cover migration, fairness or rates. A forced promotion has not been timed on a large file.
-- The image, the manifests and the dashboard have not run in a container, a kubelet or Grafana.
+| Promise | Now |
+|---|---|
+| join-4 | A read replica that a restore did not hear stops it, if the backup is from before an earlier restore. That is the rule between clusters |
+| disk-17, member-5 | After a reboot, all voters may be needed, as in reboot-3 |
+| access-5 | Tokens of releases 3 and 4 lapse, even in use. An open watch counts as a use |
+| access-19 | A machine with only long leases counts as live only if it renewed lately or answers a ping. In doubt, leases are held |
+| restore-9, move-1 | `revert` is refused before a cut and below version 6. A cut from etcd 3.5 needs metrics and room |
+| read-6 | A late revocation list holds the port |
 
-## Last checks
+### Leads
 
-| Check | Commit | Result |
+- A conflict now stops the whole store, so a false one is an outage. Two were found and fixed. By reading, a mark of the rule between clusters can still follow an empty read replica into its new cluster.
+  The code differs from the model in six ways that its entry lists. Package `fork` grew from 728 to 870 lines.
+- Direct renewals rest on a new argument, in which two holes were found and closed. The pings of the automatic hold, and the tokens that watches extend, are untimed at a fleet's size.
+- Before a cut, reads waited 212 ms for a listing of 3,000 users. A round has 220 ms.
+- The simulator runs no version below 6. Seed 910054 once froze a replica for 808 ms, and seed 157 once ended abandoned leases late. Neither cause is known.
+- A donor that dies in the middle of a file costs 1.5 to 2 s.
+- Not run: real jetcd, the two counters in a container, a standby region in a mixed cluster, and a full stop during a migration.
+- Dead fallbacks for releases 3 and 4 remain in `region/card.go`, `follow` and `raftnode/history.go`. Clients of a replica that has stopped over a fork get the text of a dispute.
+
+### Tests that are weaker, or unchecked
+
+- `torture/settle.go` gives abandoned leases the wait that the voters announce, up to the run's length. That is looser than lease-3, which goes by the outage's length. A lease that never ends still fails.
+- Two migration tests follow the new refusals: reads wait for a listing of users, and a restart of etcd in a gap can end the migration.
+- An upgraded read replica no longer follows a restore by release 5, and its test expects that.
+- No cause was found for one old failure each of `TestOverloadSparesRaftAndKeepAlives`, `TestAnEndedLeaseHoldsUpNoOtherWhileTheCopyIsBehind` and `TestAFailedLeaderCostsASecondAndNoWriteItsOutcome`. The last two passed 36 and 60 runs on busy cores.
+
+### The cases
+
+The eight cases of lost writes, lost leases, `revert` and the rollout passed unchanged on b84b8c47. The two on reverted voters prove little that way, since their reboot leaves the new counter in place. With a reboot that removes it, they pass too, and fail on release 5.
+
+Most other cases ran on earlier builds, and passed. `trimming-a-queue-stops-other-writes`, `burst-on-slow-disks-is-refused` and the dark endpoint fail, and are known issues.
+Four pass only in adapted copies, which the reviews describe. One needs release 3 beside this build. `flooding-user-spares-others` and `older-go-client-hears-an-event-twice` were not run.
+
+## Machines held
+
+The target is 250,000 in each fleet under real conditions, and the goal 500,000. No speed work has been done toward it. `swapline bench held` gives the number, and [the runs](measurements/fleets-under-real-conditions.md) have their own page.
+
+| Fleet | Through a swap | What gives way |
 |---|---|---|
-| [Every promise under faults](reviews/promise-check-version-4.md): 8 torture runs and 4 of a separate checker, with TLS, users, read replicas, jobs, the gateway and a rolling upgrade | 23b98d5a, the final server | No loss and no wrong answer |
-| 200 fresh simulator seeds and 11 fuzzers | The same | All passed |
-| 82 scripts that reproduce bugs | The same | All passed. Three have changed set-ups: two clear a reverted voter's counter, and one asks `swapline status` for the members |
-| `go test ./...` on two cores without root | Shortly before e0a1d19b | Passed |
-| [A first use](reviews/first-use.md) by a model that had not seen the code | | It recovered from a lost majority by the manual alone, and followed a write and a swap |
-| [Changed tests](reviews/review-of-the-split-and-steadier-tests.md) | 1e0ad1d3 | Three had become weaker, and are strict again. Accepted as gentler: the API tests repeat refused logins and read-only transactions, and the timed switch of regions runs without small jobs. [Earlier](reviews/review-of-packing-and-pacing.md): a crowd reconnects only as fast as the generator has time, and failure scenes excuse watches that it cut off |
+| Kubernetes | 144,000, and not 161,000 | Write p99 |
+| Proxied | 190,000 in two runs of four | Read p99 |
+| Direct | **22,900**; 30,000 in three runs of seven | Read p99, as a third of the clients reconnect |
+
+- Only the swap was searched. The other faults have single runs, at one or two sizes. Large objects held 50,000, and 20 million keys have no verdict.
+- The direct fleet's figure flatters the server: the load's eight cores make about 6,000 handshakes a second of the 10,000 that are planned. That crowd is the same at every size, so steer by its p99.
+- Against release 5, alternately, 419ecf64 was level in the steady state and lost no lease. At sizes on the edge it held four runs of nine against eight, and five more pairs in the direct fleet showed no gap.
+  The proxied fleet may cost 1 to 6% more CPU, and a higher read p99 after the return. **Later commits are untimed,** among them c8fb3024 in the weighing of writes.
+- A relay adds the delay between zones, and takes 1.0 to 1.4 of the servers' cores. `--endpoints` has no client certificates, which separate machines will need.
+
+## CI
+
+`.ci/run` takes about 18 minutes with warm caches, where the aim is 15. The race detector's step takes 450 s, and running the tests of `state` side by side gained nothing and raced in their shared generators. Its halves of the cores are the next thing to look at.
+One earlier full run failed three tests, and a second, which was cut short, failed on that race. Each cause is fixed. The rate of passes is not known yet.
+`go test ./...` took 12 minutes on two cores without root, at b84b8c47. Two packages failed there, for stale pages and a test that needed root, and both are fixed.
+
+## Next, in order
+
+1. **Reads and connections:** pacing between replicas, the first second of a return, and events that fill a link.
+2. **Writes:** trace why reads wait for the mark's sync (e75c4629), then the bytes of a write, and the two slow cases.
+3. **A client and a proxy,** with writes that are safe to repeat. Then replacing a lost voter.
+4. **Security:** history, outside identities, backups off the machine, and the chart.
+5. **The manual** has about 74,000 words, and should have 42,000. The README, the changelog and the known issues have been cut. A put can still wait in about 17 places.
+6. **Separate machines** have held only 50,000, [on a slow network](measurements/fleets-on-separate-machines.md).
