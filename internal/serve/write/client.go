@@ -25,11 +25,22 @@ type Caller interface {
 
 // Commit puts one command through the log, at the pace that ctx has. Its reply is charged to the claim of ctx.
 func (p *Path) Commit(ctx context.Context, command state.Command) state.Result {
+	return p.commitFor(ctx, client, command)
+}
+
+// CommitUnseen is Commit for background work, whose result no client sees. It leaves the high-water mark alone.
+// Otherwise a replica that is cut off between the reply and the entry would refuse serializable reads all that time.
+func (p *Path) CommitUnseen(ctx context.Context, command state.Command) state.Result {
+	return p.commitFor(ctx, upkeep, command)
+}
+
+func (p *Path) commitFor(ctx context.Context, from source, command state.Command) state.Result {
 	if !p.admit(command) {
 		return state.Result{Err: refusal.TooMany(refusal.Writes)}
 	}
 	defer p.dismiss(command)
 	r := newRequest(ctx, 1)
+	r.source = from
 	for _, w := range p.take(r, []state.Command{command}) {
 		p.enqueue(batch.PaceOf(ctx), w)
 	}

@@ -101,6 +101,16 @@ func TestOnlyARefusedWriteIsSentAgain(t *testing.T) {
 	}
 }
 
+func TestBackgroundWorkLeavesTheHighWaterMarkAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &hop{propose: func(state.Command) state.Result { return state.Result{Index: 7} }}
+		follower := &hop{next: leader.path(t)}
+		result := follower.path(t).CommitUnseen(t.Context(), state.Audit())
+		storetest.Equal(t, "the command's index", result.Index, 7)
+		storetest.Equal(t, "the index shown", follower.shown, 0)
+	})
+}
+
 func TestWaitingWritesTakeOnlyTheirShareOfMemoryAndLeasesPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
