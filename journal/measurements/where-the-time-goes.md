@@ -1,0 +1,55 @@
+# Where the time goes at 250,000 machines
+
+**Status:** current.
+
+One run of each fleet through a swap, under real conditions, with encrypted values and seed 58213. The build is 286cadd5.
+The machine was virtual: 32 AMD EPYC cores, of which the five replicas had 24 and the load 8, and one ext4 disk. No answer was wrong, and no fleet was held.
+
+`perf record -a -g` sampled every core 19 times a second. A sample counts as sending or as disk if the kernel's network or file code is on its stack, and as computing otherwise.
+The host's stolen time is inside those figures. Times are in ms, and two figures are the steady one and the one from the replica's return on.
+
+| | Kubernetes | Proxied | Direct |
+|---|---|---|---|
+| Requests a second | 64,600 | 92,000, and 1,000,000 events | 135,000, and 45,000 events |
+| **Read:** the limit is one round trip | 2 | 2 | 2 |
+| Typical | 6.9; 9.5 | 49; 22 | 8.5; 24 |
+| Slowest 1%. The gate is 50 | 32; 72 | 197; 147 | 94; 250 |
+| **Write:** the limit is two round trips and a sync | 4.5 | 4.5 | 4.5 |
+| Typical | 20; 30 | 1,250; 46 | 15; 40 |
+| Slowest 1%. The gate is 250 | 217; 352 | 5,110; 868 | 96; 250 |
+| **Catch-up,** s | 15.7 | 17.3 | 12.0 |
+| Its limit: the file's bytes over the link's 1.25 GB/s | 4.6 | 2.4 | 1.4 |
+| **The replicas' cores, steady:** the limit, counted below | 4.8 | 4.1 | 2.8 |
+| Computing | 12.3 | 13.7 | 12.8 |
+| Sending and receiving | 2.7 | 3.7 | 4.7 |
+| In the file system | 2.2 | 1.4 | 0.9 |
+| Idle | 6.8 | 5.2 | 5.6 |
+| Idle in the 3 s after the return | 4.5 | 4.6 | 3.9 |
+| Cores that the host kept waiting, steady | 3.2 | 9.5 | 0.6 |
+| The disk: MB/s, and the share of the time that it was busy | 560, 90%; 856, 88% | 267, 71%; 459, 84% | 155, 57%; 241, 41% |
+| The load's busy cores, of 8 | 3.8; 4.0 | 6.6; 7.1 | 5.8; **8.0** |
+
+The limit on cores takes 12 µs on each of five replicas for a write, 11 for a read, 9 for a keep-alive, 7 for an event that is sent alone, 2 for one with its previous value, 0.3 for one among many, and a core for the relay between zones.
+Those are estimates from the cost of the system calls and of the memory that each must touch.
+
+| Busy cores, steady; in the 3 s after the return | Kubernetes | Proxied | Direct |
+|---|---|---|---|
+| Raft, links and forwarding | 3.2; 2.5 | 2.3; 2.1 | 2.1; 1.5 |
+| Applying | 3.0; 2.9 | 2.8; 2.2 | 1.9; 1.3 |
+| Watches | 2.1; **4.7** | 2.6; **3.8** | 1.3; 2.1 |
+| The poller | 1.7; 1.4 | 2.6; 2.6 | 2.2; 2.9 |
+| Reads | 1.2; 0.9 | 1.6; 1.5 | **4.4; 4.5** |
+| Keep-alives | | 1.1; 1.0 | 1.3; 1.3 |
+| The file; the log | 1.5, 1.2; 2.2, 0.9 | 1.2, 0.7; 1.0, 0.5 | 0.8, 0.5; 0.2, 0.1 |
+| Go's scheduler; its collector | 1.3, 0.5; 1.0, 0.6 | 1.4, 0.8; 1.5, 1.2 | 1.1, 1.0; 1.0, 1.0 |
+| The transfer; handshakes | 0.7 | 0.6 | 1.3; 1.2 |
+| The relay, and other kernel work | 1.6; 1.7 | 1.7; 1.5 | 1.5; 1.8 |
+
+## Why the last ones were last
+
+- **Kubernetes:** the late reads and writes fall in the waves of writes and in the 4 s after the return, when the shared disk is about 90% busy. The returning replica's watchers are the last to be served: they are current after 16 s.
+- **Proxied:** the host took up to 9.5 cores. Steady writes then queued for seconds while 5 of the replicas' cores stood idle, so some one thread or limit was full, and not the machine.
+- **Direct:** 27% of the reads of one steady second were late, which is more than one replica's share. After the return, the load's own cores were full.
+  It made 2,700 handshakes a second of the 10,000 that were planned. Half of the crowd was back after 5.6 s, and the last after 11.2, nearly all of it spent waiting in the load.
+
+So the replicas take three to six times the limit's CPU, and still leave cores idle while requests wait. Both the work and the coordination must shrink, and the load generator must get cheaper before the direct fleet can be judged.
