@@ -100,6 +100,8 @@ type Options struct {
 
 	// Prepared keeps the loaded and aged data as a backup, from which later runs start. Only Swapline can do that.
 	Prepared string `group:"Own cluster" type:"existingdir" placeholder:"DIR" help:"Keep aged files here, for reuse."`
+	// PreparedBy lets builds that store data alike share those files.
+	PreparedBy string `group:"Own cluster" placeholder:"COMMAND" help:"The server that makes them, if not --server."`
 
 	// Notify, if set, hears of every phase, and of the progress of loading.
 	Notify func(Progress) `kong:"-"`

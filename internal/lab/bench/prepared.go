@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -25,7 +26,7 @@ func (r *run) preparedFile(ctx context.Context) (string, error) {
 		return path, nil
 	}
 	r.enter(Preparing)
-	alone := testbed.Options{Server: r.Server, Replicas: 1, Dir: r.Dir, ServerCPUs: r.ServerCPUs}
+	alone := testbed.Options{Server: r.preparer(), Replicas: 1, Dir: r.Dir, ServerCPUs: r.ServerCPUs}
 	r.bed, err = testbed.Open(ctx, alone, testbed.Settings{Quota: r.settings().Quota, Retention: loadRetention})
 	if err != nil {
 		return "", err
@@ -40,10 +41,12 @@ func (r *run) preparedFile(ctx context.Context) (string, error) {
 	return path, r.bed.Cluster.Node(0).SaveBackup(ctx, path)
 }
 
+func (r *run) preparer() string { return cmp.Or(r.PreparedBy, r.Server) }
+
 // preparedName depends on all that decides the file. That includes the server's program, since
 // another build may lay the same data out in another way.
 func (r *run) preparedName() (string, error) {
-	command, err := testbed.ServerCommand(r.Server)
+	command, err := testbed.ServerCommand(r.preparer())
 	if err != nil {
 		return "", err
 	}
