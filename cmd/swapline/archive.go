@@ -31,7 +31,7 @@ func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir str
 	}
 	var progress archive.Progress
 	stop := showProgress(ctx, progress.String)
-	point, err := archive.Restore(ctx, c.File, dataDir, target, opts, &progress)
+	point, err := archive.Restore(ctx, archive.Dir(c.File), dataDir, target, opts, &progress)
 	if stop(); err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (c *snapshotStatusCommand) describeArchive(ctx context.Context) error {
 	}
 	var progress archive.Progress
 	stop := showProgress(ctx, progress.String)
-	s, err := archive.Inspect(ctx, c.File, &progress)
+	s, err := archive.Inspect(ctx, archive.Dir(c.File), &progress)
 	stop()
 	if c.WriteOut == "json" && (err == nil || len(s.Spans)+len(s.Damaged) > 0) {
 		return errors.Join(json.NewEncoder(os.Stdout).Encode(s), err)

@@ -75,26 +75,22 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 		}
 	}
 
-	// The client outlasts --timeout, which is only for its login and the first answer.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	overdue := time.AfterFunc(c.Timeout, cancel)
-	client, err := c.connect(ctx, c.Endpoints)
-	if err == nil {
-		defer client.Close()
-		plan.Present, err = revert.Present(ctx, client.ActiveConnection(), plan.Prefix)
+	conn, disconnect, err := c.connectFor(ctx, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		plan.Present, err = revert.Present(ctx, conn, plan.Prefix)
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	switch plan.Seen = cmp.Or(plan.Seen, plan.Present); {
-	case !overdue.Stop():
-		return fmt.Errorf("no replica answered at --endpoints within %v", c.Timeout)
-	case err != nil:
-		return forOperator(err)
+	defer disconnect()
+	plan.Seen = cmp.Or(plan.Seen, plan.Present)
+	switch {
 	case plan.To > plan.Present:
 		return fmt.Errorf("--to %d is still to come: the store is at revision %d", plan.To, plan.Present)
 	case plan.Seen < plan.To || plan.Seen > plan.Present:
 		return fmt.Errorf("--seen must be from %d to %d", plan.To, plan.Present)
 	}
-	return forOperator(runRevert(ctx, client.ActiveConnection(), plan))
+	return forOperator(runRevert(ctx, conn, plan))
 }
 
 // runRevert prints a line for each key, and then what to do next.

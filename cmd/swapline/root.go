@@ -122,6 +122,31 @@ func inWords(err error) error {
 	return errors.New(strings.TrimPrefix(status.Convert(err).Message(), "swapline: "))
 }
 
+// connectFor logs in for long work, and makes its first call. Only those two are held to --timeout.
+func (c rootClient) connectFor(
+	ctx context.Context, first func(context.Context, *grpc.ClientConn) error,
+) (_ *grpc.ClientConn, disconnect func(), _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	overdue := time.AfterFunc(c.Timeout, cancel)
+	client, err := c.connect(ctx, c.Endpoints)
+	disconnect = cancel
+	if err == nil {
+		disconnect = func() {
+			_ = client.Close()
+			cancel()
+		}
+		err = first(ctx, client.ActiveConnection())
+	}
+	if !overdue.Stop() {
+		err = fmt.Errorf("no replica answered at --endpoints within %v", c.Timeout)
+	}
+	if err != nil {
+		disconnect()
+		return nil, nil, forOperator(err)
+	}
+	return client.ActiveConnection(), disconnect, nil
+}
+
 func (c rootLogin) connect(ctx context.Context, endpoints []string) (*clientv3.Client, error) {
 	security, err := c.config()
 	if err != nil {

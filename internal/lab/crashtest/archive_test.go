@@ -80,7 +80,7 @@ func attackArchive(t *testing.T, p point, b blow) {
 	var restorable int64
 	inspect := func() {
 		t.Helper()
-		status, err := archive.Inspect(t.Context(), dir, new(archive.Progress))
+		status, err := archive.Inspect(t.Context(), archive.Dir(dir), new(archive.Progress))
 		if len(status.Damaged) > 0 || len(status.Spans) > 1 || restorable > 0 && (err != nil || status.Spans[0].To.Revision < restorable) {
 			t.Fatalf("the archive had revision %d, and now has %+v and %v", restorable, status, err)
 		}

@@ -48,7 +48,7 @@ func (o operator) checkArchive() {
 		}
 		return copyOut(m.operator.archiveDir(), dir)
 	})
-	status, err := archive.Inspect(o.ctx, dir, new(archive.Progress))
+	status, err := archive.Inspect(o.ctx, archive.Dir(dir), new(archive.Progress))
 	o.must(err)
 
 	newest := status.Spans[len(status.Spans)-1]
@@ -142,7 +142,9 @@ func hideCopying(dir string) error {
 // restoreArchive returns the keys and the point that a restore on a spare machine gives.
 func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.RangeResponse, reached archive.Point, _ error) {
 	err := o.newMachine("restorer").command("restore", func(p *process) (err error) {
-		if reached, err = archive.Restore(o.ctx, dir, p.dataDir, target, backup.Options{KeepRevision: true}, new(archive.Progress)); err != nil {
+		opts := backup.Options{KeepRevision: true}
+		reached, err = archive.Restore(o.ctx, archive.Dir(dir), p.dataDir, target, opts, new(archive.Progress))
+		if err != nil {
 			return err
 		}
 		keys, err = torture.ReadRestored(o.ctx, p.dataDir, everything(0))

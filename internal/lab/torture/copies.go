@@ -77,7 +77,7 @@ func (w *Workload) restoreArchive(ctx context.Context) {
 		if dir, err = w.load.Archive(); err != nil {
 			return err
 		}
-		status, err := archive.Inspect(ctx, dir, new(archive.Progress))
+		status, err := archive.Inspect(ctx, archive.Dir(dir), new(archive.Progress))
 		if spans = status.Spans; err == nil && spans[len(spans)-1].To.Revision < last {
 			err = fmt.Errorf("it ends at %v, and not at revision %d", spans[len(spans)-1].To, last)
 		}
@@ -108,7 +108,8 @@ func (w *Workload) restorePoint(dir string, span archive.Span, beforeGap bool, r
 		return err
 	}
 	err = w.recordCopy(record, func(ctx context.Context, dataDir string) error {
-		_, err := archive.Restore(ctx, dir, dataDir, target, backup.Options{KeepRevision: true}, new(archive.Progress))
+		opts := backup.Options{KeepRevision: true}
+		_, err := archive.Restore(ctx, archive.Dir(dir), dataDir, target, opts, new(archive.Progress))
 		return err
 	})
 	switch text := fmt.Sprint(err); {

@@ -67,7 +67,7 @@ func restore(t *testing.T, dir, until string) (string, error) {
 		must(t, err)
 	}
 	dataDir := filepath.Join(t.TempDir(), "data")
-	point, err := Restore(t.Context(), dir, dataDir, target, backup.Options{KeepRevision: true}, new(Progress))
+	point, err := Restore(t.Context(), Dir(dir), dataDir, target, backup.Options{KeepRevision: true}, new(Progress))
 	if err != nil {
 		if _, missing := os.Stat(filepath.Join(dataDir, datadir.RestoringName)); missing != nil || datadir.LiveIn(dataDir).Exists() {
 			t.Errorf("a replica could start after a restore that failed with %q", err)
@@ -133,7 +133,7 @@ func TestADamagedOrIncompleteArchiveIsRefusedWithItsLastPoint(t *testing.T) {
 				if last == "" {
 					want = "no point can be restored"
 				}
-				_, inspected := Inspect(t.Context(), dir, new(Progress))
+				_, inspected := Inspect(t.Context(), Dir(dir), new(Progress))
 				_, newest := restore(t, dir, "")
 				_, named := restore(t, dir, "18")
 				for _, err := range []error{inspected, newest, named} {
@@ -157,7 +157,7 @@ func TestAnOlderBaseStandsInForADamagedOne(t *testing.T) {
 	if got, err := restore(t, dir, ""); got != "18: a=4" {
 		t.Errorf("got %q and %v", got, err)
 	}
-	if status, err := Inspect(t.Context(), dir, new(Progress)); err == nil || len(status.Damaged) != 1 {
+	if status, err := Inspect(t.Context(), Dir(dir), new(Progress)); err == nil || len(status.Damaged) != 1 {
 		t.Errorf("the status is %+v and %v, want one damaged file", status, err)
 	}
 }
@@ -244,7 +244,7 @@ func TestFilesOfTwoHistoriesAreNotJoined(t *testing.T) {
 	data, err := os.ReadFile(path)
 	must(t, err)
 	must(t, os.WriteFile(path, sealed(bytes.Replace(data[:len(data)-crc32.Size], []byte("\x02l6"), []byte("\x02l7"), 1)), 0o600))
-	_, inspected := Inspect(t.Context(), dir, new(Progress))
+	_, inspected := Inspect(t.Context(), Dir(dir), new(Progress))
 	_, restored := restore(t, dir, "18")
 	for _, err := range []error{inspected, restored} {
 		if err == nil || !strings.Contains(err.Error(), errForeign.Error()) || !strings.HasSuffix(err.Error(), "pass --until 11") {
@@ -311,7 +311,7 @@ func requireOfferOfALateRole(t *testing.T, delay time.Duration) {
 	offered, _, _ := strings.Cut(advice, " ")
 	target, err := ParseTarget(offered)
 	must(t, err)
-	if got, err := Restore(t.Context(), dir, t.TempDir(), target, backup.Options{}, new(Progress)); got != arrival {
+	if got, err := Restore(t.Context(), Dir(dir), t.TempDir(), target, backup.Options{}, new(Progress)); got != arrival {
 		t.Errorf("--until %s gave entry %d and %v, want entry %d", offered, got.Index, err, last.end.Index)
 	}
 }
@@ -325,7 +325,7 @@ func TestAHeadVouchesOnlyForItsOwnEra(t *testing.T) {
 	if got, err := restore(t, dir, ""); err == nil || !strings.Contains(err.Error(), "another era") {
 		t.Errorf("got %q and %v", got, err)
 	}
-	if _, err := Inspect(t.Context(), dir, new(Progress)); err == nil {
+	if _, err := Inspect(t.Context(), Dir(dir), new(Progress)); err == nil {
 		t.Error("the check passed")
 	}
 }

@@ -13,13 +13,12 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // A kind is the ending of a file's name.
@@ -90,16 +89,20 @@ func parseName(name string) (f file, ok bool) {
 // A catalog lists an archive's files, oldest first.
 type catalog []file
 
-// list leaves out whatever else is in the directory.
-func list(dir string) (c catalog, err error) {
-	entries, err := vfs.ReadDir(dir)
-	for _, e := range entries {
-		if f, ok := parseName(e.Name()); ok && !e.IsDir() {
+func list(dir string) (catalog, error) {
+	names, err := Dir(dir).Names(context.Background())
+	return catalogOf(names), err
+}
+
+// catalogOf leaves out the names that are no archive's.
+func catalogOf(names []string) (c catalog) {
+	for _, name := range names {
+		if f, ok := parseName(name); ok {
 			c = append(c, f)
 		}
 	}
 	c.sort()
-	return c, err
+	return c
 }
 
 // sort goes by time, except that no file comes after the first of a later era.

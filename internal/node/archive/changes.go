@@ -4,10 +4,10 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -110,15 +110,15 @@ func extend(h epoch.History, entries []*raftpb.Entry) epoch.History {
 
 func damaged(why string) error { return fmt.Errorf("%w: %s", vfs.ErrDamaged, why) }
 
-// readChanges reads and checks a whole file.
+var errMisnamed = damaged("it does not hold what its name says")
+
 func readChanges(dir string, f file) (*changes, error) {
-	path := filepath.Join(dir, f.name())
-	if size, err := sizeOf(path); err != nil {
-		return nil, err
-	} else if size > mostChangesBytes {
-		return nil, damaged("it is too long")
-	}
-	data, err := vfs.ReadFile(path)
+	return fetchChanges(context.Background(), Dir(dir), f)
+}
+
+// fetchChanges reads and checks a whole file.
+func fetchChanges(ctx context.Context, from Source, f file) (*changes, error) {
+	data, err := from.Read(ctx, f.name(), mostChangesBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -172,5 +172,5 @@ func decodeChanges(data []byte, f file) (*changes, error) {
 			rest = nil
 		}
 	}
-	return nil, damaged("it does not hold what its name says")
+	return nil, errMisnamed
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 const (
 	// headName sorts first, so that a copy which goes by name and is cut short has it.
 	headName = "0-newest"
+	// mostHeadBytes is far more than its longest path needs.
+	mostHeadBytes = 1 << 20
 
 	stepHead vfs.Step = "archive.head"
 )
@@ -43,8 +46,8 @@ func (h head) write(dir string) error {
 	return vfs.WriteFile(stepHead, filepath.Join(dir, headName), append(text, '\n'))
 }
 
-func readHead(dir string) (head, error) {
-	text, err := vfs.ReadFile(filepath.Join(dir, headName))
+func readHead(ctx context.Context, from Source) (head, error) {
+	text, err := from.Read(ctx, headName, mostHeadBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return head{}, fmt.Errorf("it lacks the file %s, which says where it ends", headName)
 	} else if err != nil {

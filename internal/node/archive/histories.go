@@ -4,13 +4,14 @@ package archive
 // of two directories, or of one that was reverted with the voters, can hold two histories that no name tells apart.
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/swapline/swapline/internal/epoch"
 )
 
 // requireOneHistory refuses a revision that another history has too. The chosen file is the first of its chain to reach it.
-func (r *reading) requireOneHistory(t Target, chosen file) error {
+func (r *reading) requireOneHistory(ctx context.Context, t Target, chosen file) error {
 	if t.revision == 0 || chosen.kind != kindChanges {
 		return nil
 	}
@@ -18,11 +19,11 @@ func (r *reading) requireOneHistory(t Target, chosen file) error {
 		if other == chosen || other.cluster != chosen.cluster {
 			continue
 		}
-		theirs, err := readChanges(r.dir, other)
+		theirs, err := r.changes(ctx, other)
 		if err != nil { // it restores nothing
 			continue
 		}
-		ours, err := readChanges(r.dir, chosen)
+		ours, err := r.changes(ctx, chosen)
 		if err != nil {
 			return err
 		}
@@ -49,10 +50,11 @@ func (c catalog) firstToReach(revision int64) catalog {
 }
 
 // forksFrom reports whether a file is of another history than the one before it. Both have been read.
-func (r *reading) forksFrom(before, f file) bool {
+func (r *reading) forksFrom(ctx context.Context, before, f file) bool {
 	theirs := r.outlines[f].start
 	if f.after < before.end.Index { // they may agree where it starts
-		if content, err := readChanges(r.dir, f); err == nil {
+		content, err := r.changes(ctx, f)
+		if err == nil {
 			theirs = content.historyAt(min(before.end.Index, f.end.Index))
 		}
 	}

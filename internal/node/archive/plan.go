@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -122,8 +120,12 @@ func (t Target) passedBy(c chain) bool { return t.revision > 1 && t.revision == 
 
 // A reading is an archive's files, and what has been learnt by reading them.
 type reading struct {
-	dir   string
-	files catalog
+	source Source
+	// giveUp ends the reading's context.
+	giveUp context.CancelCauseFunc
+	// keepsBases is set if a base that has passed its check will be read again.
+	keepsBases bool
+	files      catalog
 	// faults has an entry for each file that has been read, which is nil if the file is intact.
 	faults map[file]error
 	// outlines has one for each intact file of changes.
@@ -134,13 +136,24 @@ type reading struct {
 	progress *Progress
 }
 
-func read(dir string, progress *Progress) (r *reading, err error) {
-	r = &reading{dir: dir, faults: map[file]error{}, outlines: map[file]outline{}, progress: progress}
-	r.head, r.headless = readHead(dir) // first, as an archiver may be at work
-	if r.files, err = list(dir); err == nil && len(r.files) == 0 {
-		err = errors.New("it is a directory, and has no file of an archive")
+// read lists an archive. giveUp must end ctx.
+func read(ctx context.Context, giveUp context.CancelCauseFunc, from Source, progress *Progress) (*reading, error) {
+	r := &reading{
+		source: from, giveUp: giveUp, faults: map[file]error{}, outlines: map[file]outline{}, progress: progress,
 	}
-	return r, err
+	r.head, r.headless = readHead(ctx, from) // first, as an archiver may be at work
+	if errors.Is(r.headless, ErrUnavailable) {
+		return nil, r.headless
+	}
+	names, err := from.Names(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.files = catalogOf(names)
+	if len(r.files) == 0 {
+		return nil, errors.New("it has no file of an archive")
+	}
+	return r, nil
 }
 
 func (r *reading) intact() catalog {
@@ -163,8 +176,8 @@ func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error
 		reads.Go(func() error {
 			defer r.progress.done.Add(1)
 			if f.kind == kindBase {
-				faults[i] = backup.CheckDigest(ctx, filepath.Join(r.dir, f.name()))
-			} else if content, err := readChanges(r.dir, f); err != nil {
+				faults[i] = r.checkBase(ctx, f)
+			} else if content, err := r.changes(ctx, f); err != nil {
 				faults[i] = err
 			} else {
 				outlines[i] = content.outline(f)
@@ -176,7 +189,7 @@ func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error
 	var before file
 	for i, f := range files {
 		if r.outlines[f] = outlines[i]; faults[i] == nil && f.kind == kindChanges {
-			if f.sameEra(before) && r.forksFrom(before, f) {
+			if f.sameEra(before) && r.forksFrom(ctx, before, f) {
 				faults[i] = errForeign
 			} else {
 				before = f
@@ -207,12 +220,13 @@ func (r *reading) newest() Target {
 }
 
 // requireClear refuses a target that could mean another point than the chain's.
-func (r *reading) requireClear(t Target, links chain) error {
+func (r *reading) requireClear(ctx context.Context, t Target, links chain) error {
+	dir, local := r.source.(Dir)
 	if t == (Target{}) && !r.head.current() {
 		return r.offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
-	} else if t == (Target{}) && isCopy(r.dir) {
+	} else if t == (Target{}) && (!local || isCopy(string(dir))) {
 		return r.offer("it is a copy, so it may lack later files", links)
-	} else if t == (Target{}) && !vfs.Locked(r.dir) { // a snapshot of the volume has all but the lock
+	} else if t == (Target{}) && !vfs.Locked(string(dir)) { // a snapshot of the volume has all but the lock
 		return r.offer("no replica is archiving to it, so it may be a snapshot that lacks later files", links)
 	}
 	// Two replicas that archive one cluster have the same revisions, unless their files show otherwise.
@@ -226,7 +240,7 @@ func (r *reading) requireClear(t Target, links chain) error {
 		return fmt.Errorf("it has %v only in a base that was taken afterwards, which may have later changes to users, roles, quotas and leases: pass --until %v for that base",
 			t, Target{time: links[0].end.Time})
 	}
-	return r.requireOneHistory(t, links.last())
+	return r.requireOneHistory(ctx, t, links.last())
 }
 
 // offer names a chain's end by its time, or by its file if the time would mean another point: entries can

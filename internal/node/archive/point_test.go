@@ -20,7 +20,7 @@ func TestARevisionIsNotRestoredFromABaseTakenAfterIt(t *testing.T) {
 	}
 	pruned := &reading{files: files[3:]}
 	links, _ := pruned.files.cover(five)
-	for _, err := range []error{pruned.requireClear(five, links), pruned.offer("it is old", links)} {
+	for _, err := range []error{pruned.requireClear(t.Context(), five, links), pruned.offer("it is old", links)} {
 		if err == nil || !strings.Contains(err.Error(), "--until 1970-01-01T00:00:04Z") || strings.Contains(err.Error(), "--until 5") {
 			t.Errorf("with only the later base, got %v", err)
 		}

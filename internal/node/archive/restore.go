@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
@@ -23,13 +21,19 @@ var errStartAgain = errors.New("the replay must start again")
 
 // Restore is [backup.Restore] for an archive, which it only reads. It returns the point that it reached:
 // the target, or the last before it that the store ever stood at.
-func Restore(ctx context.Context, dir, dataDir string, t Target, opts backup.Options, progress *Progress) (Point, error) {
+func Restore(
+	ctx context.Context, from Source, dataDir string, t Target, opts backup.Options, progress *Progress,
+) (Point, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	p := &replay{lastIndex: math.MaxUint64, lastRevision: cmp.Or(t.revision, math.MaxInt64)}
 	opts.Advance = p.run
 	err := backup.Claim(ctx, dataDir, func(site backup.Site) (err error) {
-		if p.reading, err = read(dir, progress); err != nil {
+		p.reading, err = read(ctx, giveUp, from, progress)
+		if err != nil {
 			return err
 		}
+		p.keepsBases = true
 		for _, f := range p.files {
 			opts.SeenRevision = max(opts.SeenRevision, f.end.Revision)
 		}
@@ -38,13 +42,17 @@ func Restore(ctx context.Context, dir, dataDir string, t Target, opts backup.Opt
 				return err
 			}
 			progress.begin("copying the base", 0)
-			if _, err := site.Restore(ctx, filepath.Join(dir, p.chain[0].name()), opts); !errors.Is(err, errStartAgain) {
+			base, err := p.local(ctx, p.chain[0])
+			if err != nil {
+				return err
+			}
+			if _, err := site.Restore(ctx, base, opts); !errors.Is(err, errStartAgain) {
 				return err
 			}
 		}
 	})
 	if err != nil {
-		return Point{}, fmt.Errorf("cannot restore %s: %w", dir, err)
+		return Point{}, fmt.Errorf("cannot restore %s: %w", from, err)
 	}
 	return p.reached, nil
 }
@@ -70,18 +78,18 @@ func (p *replay) choose(ctx context.Context, t Target) (err error) {
 		return err
 	}
 	if !t.time.IsZero() {
-		p.lastIndex, err = p.indexAt(t)
+		p.lastIndex, err = p.indexAt(ctx, t)
 	} else if t.through.kind != "" {
 		p.lastIndex = t.through.end.Index
 	}
-	return cmp.Or(err, p.requireClear(t, p.chain))
+	return cmp.Or(err, p.requireClear(ctx, t, p.chain), context.Cause(ctx))
 }
 
 // indexAt returns the index of the last point that is no later than the target.
-func (p *replay) indexAt(t Target) (uint64, error) {
+func (p *replay) indexAt(ctx context.Context, t Target) (uint64, error) {
 	base := p.chain[0].end.Index
 	for _, f := range slices.Backward(p.chain[1:]) {
-		content, err := readChanges(p.dir, f)
+		content, err := p.changes(ctx, f)
 		if err != nil {
 			return 0, err
 		}
@@ -94,27 +102,20 @@ func (p *replay) indexAt(t Target) (uint64, error) {
 	return base, nil
 }
 
-// A loaded file is ready to be applied.
-type loaded struct {
-	file
-	*changes
-}
-
 func (p *replay) run(ctx context.Context, h *backend.Handle) error {
 	p.backend, p.applier = h, apply.New(h, func(backend.Reader) error { return nil }) // a replica notes the version when it opens the file
-	if p.reached = p.chain[0].end; !p.stands(p.reached) {
-		p.faults[p.chain[0]] = damaged("it does not hold what its name says")
+	p.reached = p.chain[0].end
+	if !standsAt(h, p.reached) {
+		p.faults[p.chain[0]] = errMisnamed
 		return errStartAgain
 	}
 	p.progress.begin("replaying", len(p.chain)-1)
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	tasks, running := errgroup.WithContext(running)
-	ahead := make(chan loaded, 1)
 	tasks.Go(func() error { return p.applier.Run(running, apply.Unobserved{}) })
-	tasks.Go(func() error { return p.readAhead(running, ahead) })
 	tasks.Go(func() error {
-		for f := range ahead {
+		for f := range p.load(running, p.chain[1:]) {
 			if p.done() {
 				break
 			} else if err := p.applyFile(running, f); err != nil {
@@ -131,33 +132,19 @@ func (p *replay) run(ctx context.Context, h *backend.Handle) error {
 	return p.finishJob(ctx)
 }
 
-func (p *replay) readAhead(ctx context.Context, to chan<- loaded) error {
-	defer close(to)
-	for _, f := range p.chain[1:] {
-		content, err := readChanges(p.dir, f)
-		if err != nil {
-			return fmt.Errorf("%s: %w", f.name(), err)
-		}
-		select {
-		case to <- loaded{f, content}:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	return nil
-}
-
 func (p *replay) done() bool {
 	return p.reached.Index >= p.lastIndex || p.reached.Revision >= p.lastRevision
 }
 
 func (p *replay) applyFile(ctx context.Context, f loaded) error {
-	view := p.backend.Pin()
-	own, err := state.Epochs(view)
-	if view.Release(); err != nil {
+	if f.fault != nil {
+		return fmt.Errorf("%s: %w", f.name(), f.fault)
+	}
+	follows, err := f.follows(p.backend)
+	if err != nil {
 		return err
 	}
-	if epoch.Compare(own, f.historyAt(own.Last)) != epoch.Equal {
+	if !follows {
 		p.faults[f.file] = errForeign
 		return errStartAgain
 	}
@@ -172,12 +159,7 @@ func (p *replay) applyFile(ctx context.Context, f loaded) error {
 
 // applyStretch goes an entry at a time where the wanted revision may lie.
 func (p *replay) applyStretch(ctx context.Context, s stretch) error {
-	entries := make([]apply.Entry, 0, len(s.entries))
-	for _, e := range s.entries {
-		if p.reached.Index < e.GetIndex() && e.GetIndex() <= p.lastIndex {
-			entries = append(entries, apply.FromLog(e))
-		}
-	}
+	entries := s.between(p.reached.Index, p.lastIndex)
 	step := len(entries)
 	if p.lastRevision != math.MaxInt64 && (!s.noted || s.point.Revision >= p.lastRevision) {
 		step = 1
@@ -200,7 +182,7 @@ func (p *replay) applyStretch(ctx context.Context, s stretch) error {
 		}
 		p.reached = Point{s.point.Time, mark.Index, mark.Revision}
 	}
-	if s.noted && s.point.Index == p.reached.Index && !p.stands(s.point) {
+	if s.noted && s.point.Index == p.reached.Index && !standsAt(p.backend, s.point) {
 		return fmt.Errorf("its changes lead to revision %d, where the replica had %v: restore an earlier point, and report this", p.reached.Revision, s.point)
 	}
 	return nil
@@ -224,8 +206,3 @@ func (p *replay) finishJob(ctx context.Context) error {
 }
 
 func (p *replay) mark() backend.Mark { return p.backend.Mark() }
-
-func (p *replay) stands(at Point) bool {
-	mark := p.mark()
-	return mark.Index == at.Index && mark.Revision == at.Revision
-}

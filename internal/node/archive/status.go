@@ -17,13 +17,17 @@ type Span struct {
 	To      Point  `json:"to"`
 }
 
+func spanOf(base file, to Point) Span {
+	return Span{strconv.FormatUint(base.cluster, 16), base.era, base.end, to}
+}
+
 func (c catalog) spans() (spans []Span) {
 	latest := map[eraID]int{} // two replicas' bases may alternate
 	for _, base := range c {
 		if base.kind != kindBase {
 			continue
 		}
-		span := Span{strconv.FormatUint(base.cluster, 16), base.era, base.end, c.chainFrom(base, never).end()}
+		span := spanOf(base, c.chainFrom(base, never).end())
 		if n, begun := latest[base.eraID()]; !begun || spans[n].To.Index < span.From.Index {
 			latest[base.eraID()], spans = len(spans), append(spans, span)
 		} else if span.To.Time.After(spans[n].To.Time) {
@@ -44,13 +48,15 @@ type Status struct {
 }
 
 // Inspect reads every file of an archive. It also returns an error if one is damaged, or the newest point cannot be restored.
-func Inspect(ctx context.Context, dir string, progress *Progress) (Status, error) {
-	r, err := read(dir, progress)
+func Inspect(ctx context.Context, from Source, progress *Progress) (Status, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	r, err := read(ctx, giveUp, from, progress)
 	if err == nil {
 		_, err = r.check(ctx, r.files)
 	}
 	if err != nil {
-		return Status{}, fmt.Errorf("cannot read %s: %w", dir, err)
+		return Status{}, fmt.Errorf("cannot read %s: %w", from, err)
 	}
 	r.forgetPruned()
 	status := Status{Spans: r.intact().spans(), Damaged: r.damage()}

@@ -180,8 +180,28 @@ func (site Site) Restore(ctx context.Context, path string, opts Options) (mark b
 	return mark, vfs.SyncDir(stepSync, dir.Path())
 }
 
+// ErrUnreadable is wrapped by the error of [Visit] for a backup that is missing or fails its checksum.
+var ErrUnreadable = errors.New("the backup cannot be read")
+
+// Visit loads a backup into dir, which must be empty, and lends its state to visit. The caller deletes dir.
+func Visit(ctx context.Context, path, dir string, visit func(context.Context, *backend.Handle) error) error {
+	s, err := openSource(ctx, path, false)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	defer s.file.Close()
+	return s.load(ctx, dir, Options{}, visit)
+}
+
 // buildState fills dir, which must be new, with one state file.
-func (s *source) buildState(ctx context.Context, dir string, opts Options) (err error) {
+func (s *source) buildState(ctx context.Context, dir string, opts Options) error {
+	return s.load(ctx, dir, opts, opts.finish)
+}
+
+// load opens the source's state in dir, for the time of use.
+func (s *source) load(
+	ctx context.Context, dir string, opts Options, use func(context.Context, *backend.Handle) error,
+) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	h, err := backend.Open(backend.Options{
@@ -198,6 +218,11 @@ func (s *source) buildState(ctx context.Context, dir string, opts Options) (err 
 	if err != nil {
 		return err
 	}
+	return use(ctx, h)
+}
+
+// finish makes a loaded state fit to found a cluster.
+func (opts Options) finish(ctx context.Context, h *backend.Handle) error {
 	if opts.Advance != nil {
 		if err := opts.Advance(ctx, h); err != nil {
 			return err

@@ -12,6 +12,18 @@ func IsUser(r backend.Reader, name string) (bool, error) {
 	return u != nil, err
 }
 
+// CallerOf returns who sent a command that the log has accepted, or "" if that is not known.
+// While authentication is off, nobody checks a token, so only a certificate names a caller then.
+func CallerOf(c Credential, enabled bool) string {
+	switch {
+	case c.Token == "" || !enabled:
+		return c.CommonName
+	case isHidden(c.Token):
+		return ClaimedName(ClaimIn(c.Token))
+	}
+	return ClaimedName(c.Token)
+}
+
 // ClaimedName returns the user whom a token names, or "". It does not check the token.
 func ClaimedName(token string) string {
 	claim := strings.TrimPrefix(token, "Bearer ")

@@ -1,0 +1,108 @@
+package archive
+
+// This file fetches the files of a reading from its source.
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// filesAhead are read while one is applied. That hides most of the round trips to a bucket.
+const filesAhead = 3
+
+// noting returns err, and ends the reading if the source is unavailable.
+func (r *reading) noting(err error) error {
+	if errors.Is(err, ErrUnavailable) {
+		r.giveUp(err)
+	}
+	return err
+}
+
+func (r *reading) changes(ctx context.Context, f file) (*changes, error) {
+	content, err := fetchChanges(ctx, r.source, f)
+	return content, r.noting(err)
+}
+
+func (r *reading) local(ctx context.Context, base file) (string, error) {
+	path, err := r.source.Local(ctx, base.name())
+	return path, r.noting(err)
+}
+
+func (r *reading) checkBase(ctx context.Context, base file) error {
+	path, err := r.local(ctx, base)
+	if err != nil {
+		return err
+	}
+	err = backup.CheckDigest(ctx, path)
+	if err != nil || !r.keepsBases {
+		r.source.Release(base.name())
+	}
+	return err
+}
+
+// A loaded file is ready to be applied, unless it has a fault.
+type loaded struct {
+	file
+	*changes
+	fault error
+}
+
+// load yields files of changes in order, and reads the next few meanwhile.
+func (r *reading) load(ctx context.Context, files []file) iter.Seq[loaded] {
+	return func(yield func(loaded) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var coming []chan loaded
+		defer func() {
+			cancel()
+			for _, unwanted := range coming {
+				<-unwanted
+			}
+		}()
+		for next := 0; next < len(files) || len(coming) > 0; {
+			for ; next < len(files) && len(coming) <= filesAhead; next++ {
+				f, arrived := files[next], make(chan loaded, 1)
+				coming = append(coming, arrived)
+				go func() {
+					content, err := r.changes(ctx, f)
+					arrived <- loaded{f, content, err}
+				}()
+			}
+			first := <-coming[0]
+			coming = coming[1:]
+			if ctx.Err() != nil || !yield(first) {
+				return
+			}
+		}
+	}
+}
+
+// follows reports whether the file is of the same history as a state that has reached its start.
+func (f loaded) follows(h *backend.Handle) (bool, error) {
+	view := h.Pin()
+	defer view.Release()
+	own, err := state.Epochs(view)
+	return err == nil && epoch.Compare(own, f.historyAt(own.Last)) == epoch.Equal, err
+}
+
+// between returns the stretch's entries after one index and through another.
+func (s stretch) between(after, through uint64) []apply.Entry {
+	entries := make([]apply.Entry, 0, len(s.entries))
+	for _, e := range s.entries {
+		if after < e.GetIndex() && e.GetIndex() <= through {
+			entries = append(entries, apply.FromLog(e))
+		}
+	}
+	return entries
+}
+
+func standsAt(h *backend.Handle, at Point) bool {
+	mark := h.Mark()
+	return mark.Index == at.Index && mark.Revision == at.Revision
+}

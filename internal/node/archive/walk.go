@@ -1,0 +1,168 @@
+package archive
+
+// This file replays an archive from end to end, for a reader who wants each change and not only the last state.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/storage/backend"
+)
+
+// A Walk replays all the changes of an archive that follow a base, one leg after another.
+// It holds a few files in memory at a time, and keeps the store's state on a disk.
+type Walk struct {
+	Source Source
+	// Scratch is a directory with room for the store.
+	Scratch string
+	// Early reports whether nothing up to a point is wanted, and Late whether nothing after it is.
+	Early, Late func(Point) bool
+	// Follow must apply what each call of [Leg.Replay] gives it. If it fails, so does the walk.
+	Follow   func(ctx context.Context, leg *Leg) error
+	Progress *Progress
+}
+
+// A Leg is a base and the changes that follow it with no entry missing.
+type Leg struct {
+	// Backend has the base's state.
+	Backend *backend.Handle
+
+	walk    *Walk
+	reading *reading
+	chain   chain
+	reached Point
+}
+
+// Walked says how far a walk got.
+type Walked struct {
+	// Legs are in the order of their replay. Changes are missing between any two, or else they are of two histories.
+	Legs []Span
+	// Damaged says what is wrong with each file that had to be left out.
+	Damaged []string
+}
+
+// Run walks. It goes on from the next base after a gap or a damaged file.
+func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	r, err := read(ctx, giveUp, w.Source, w.Progress)
+	if err != nil {
+		return walked, fmt.Errorf("cannot read %s: %w", w.Source, err)
+	}
+	reached := map[eraID]uint64{}
+	for _, base := range r.files {
+		if base.kind != kindBase || w.Late(base.end) || w.passesOver(r.files, base) {
+			continue
+		}
+		index, begun := reached[base.eraID()]
+		if begun && base.end.Index < index {
+			continue
+		}
+		leg := &Leg{walk: w, reading: r, chain: r.intact().chainFrom(base, w.endsLate), reached: base.end}
+		if end := leg.chain.end(); begun && end.Index <= index || w.Early(end) {
+			continue
+		}
+		if err := leg.run(ctx); err != nil {
+			return walked, fmt.Errorf("cannot replay %s: %w", w.Source, err)
+		}
+		if r.faults[base] != nil {
+			continue
+		}
+		reached[base.eraID()] = leg.reached.Index
+		walked.Legs = append(walked.Legs, spanOf(base, leg.reached))
+	}
+	walked.Damaged = r.damage()
+	return walked, nil
+}
+
+// passesOver reports whether a later base is early enough to start from.
+func (w *Walk) passesOver(files catalog, base file) bool {
+	latest, found := files.last(func(f file) bool { return f.kind == kindBase && f.sameEra(base) && w.Early(f.end) })
+	return found && latest.end.Index > base.end.Index
+}
+
+func (w *Walk) endsLate(c chain) bool { return w.Late(c.end()) }
+
+// run notes a faulty file, and fails for anything else.
+func (l *Leg) run(ctx context.Context) error {
+	r, base := l.reading, l.chain[0]
+	l.walk.Progress.begin("copying the base", 0)
+	path, err := r.local(ctx, base)
+	if err != nil {
+		r.faults[base] = err
+		return context.Cause(ctx)
+	}
+	defer r.source.Release(base.name())
+	dir, err := os.MkdirTemp(l.walk.Scratch, "swapline-state-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	err = backup.Visit(ctx, path, dir, func(ctx context.Context, h *backend.Handle) error {
+		r.source.Release(base.name())
+		if !standsAt(h, base.end) {
+			r.faults[base] = errMisnamed
+			return nil
+		}
+		l.Backend = h
+		return l.walk.Follow(ctx, l)
+	})
+	if errors.Is(err, backup.ErrUnreadable) {
+		r.faults[base] = err
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// Replay passes take the leg's entries in order, with a time by which the archiving replica had seen them.
+// take must have applied them to the Backend when it returns.
+func (l *Leg) Replay(ctx context.Context, take func(entries []apply.Entry, seen time.Time) error) error {
+	r := l.reading
+	r.progress.begin("replaying", len(l.chain)-1)
+	for f := range r.load(ctx, l.chain[1:]) {
+		if f.fault == nil {
+			follows, err := f.follows(l.Backend)
+			if err != nil {
+				return err
+			}
+			if !follows {
+				f.fault = errForeign
+			}
+		}
+		if f.fault != nil {
+			r.faults[f.file] = f.fault
+			break
+		}
+		for _, s := range f.stretches {
+			if err := l.replayStretch(s, take); err != nil {
+				return err
+			}
+		}
+		if f.end.Time.After(l.reached.Time) {
+			l.reached.Time = f.end.Time
+		}
+		r.progress.done.Add(1)
+	}
+	return context.Cause(ctx)
+}
+
+func (l *Leg) replayStretch(s stretch, take func([]apply.Entry, time.Time) error) error {
+	entries := s.between(l.reached.Index, l.chain.end().Index)
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := take(entries, s.point.Time); err != nil {
+		return err
+	}
+	mark := l.Backend.Mark()
+	l.reached = Point{s.point.Time, mark.Index, mark.Revision}
+	if s.noted && !standsAt(l.Backend, s.point) {
+		return fmt.Errorf("its changes lead to revision %d, where the replica had %v: report this", mark.Revision, s.point)
+	}
+	return nil
+}
