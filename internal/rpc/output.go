@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// recordSize is the most that one record of TLS carries.
+const recordSize = 16 << 10
+
 // buffer is pooled scratch space.
 type buffer struct{ bytes []byte }
 
@@ -155,13 +158,30 @@ func (c *conn) holdsUpInlineReply() bool {
 }
 
 func (c *conn) writeOut() {
-	if c.tls == nil {
+	switch {
+	case c.tls == nil:
 		_, c.sock.err = c.sock.Write(c.out.bytes)
-	} else {
+	case len(c.out.bytes) <= recordSize:
 		_, c.sock.err = c.tls.Write(c.out.bytes)
+	default:
+		c.sock.err = c.writeRecords()
 	}
 	c.out.release()
 	c.out, c.lastWrite = nil, time.Now()
+}
+
+// writeRecords gives the kernel all the records of a large write at once. TLS by itself
+// would make a system call and a packet of each, and those cost more than the bytes.
+func (c *conn) writeRecords() error {
+	records := newBuffer()
+	defer records.release()
+	c.sock.gathered = records
+	_, err := c.tls.Write(c.out.bytes)
+	c.sock.gathered = nil
+	if err == nil {
+		_, err = c.sock.Write(records.bytes)
+	}
+	return err
 }
 
 func (c *conn) updateAwaited() error {

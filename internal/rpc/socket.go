@@ -35,8 +35,9 @@ type socket struct {
 	fd            descriptor
 	remote, local net.Addr
 	unsent        []byte
-	incoming      []byte // ciphertext lent by the poller for one turn
-	err           error  // the first failure to send
+	incoming      []byte  // ciphertext lent by the poller for one turn
+	gathered      *buffer // while it is set, Write only adds to it
+	err           error   // the first failure to send
 }
 
 // Read hands over the ciphertext that the poller has received. When that runs
@@ -51,6 +52,10 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	if s.gathered != nil {
+		s.gathered.bytes = append(s.gathered.bytes, p...)
+		return len(p), nil
+	}
 	n := 0
 	if len(s.unsent) == 0 && s.err == nil {
 		n, s.err = s.fd.send(p)

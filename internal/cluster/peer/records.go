@@ -1,0 +1,98 @@
+package peer
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+)
+
+const (
+	// recordBytes is the most that one record of TLS carries.
+	recordBytes = 16 << 10
+	// gatheredBytes of records go to the kernel at once. They still fit the processor's cache.
+	gatheredBytes = 256 << 10
+)
+
+// A recordSocket lies under TLS, which makes a write of each record. Each would be a system call and
+// a packet of its own, and those cost more than the bytes. So the records of a large write are gathered.
+type recordSocket struct {
+	net.Conn
+
+	mu       sync.Mutex
+	writers  int    // large writes under way
+	gathered []byte // borrowed, or nil
+	err      error  // lasts, since TLS believes that the gathered records were sent
+}
+
+// recordListener accepts recordSockets.
+type recordListener struct{ net.Listener }
+
+func (l recordListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &recordSocket{Conn: socket}, nil
+}
+
+// writeGathered is conn.Write, with few system calls if conn is TLS over a recordSocket.
+func writeGathered(conn net.Conn, p []byte) (int, error) {
+	secure, ok := conn.(*tls.Conn)
+	if !ok || len(p) <= recordBytes {
+		return conn.Write(p)
+	}
+	socket, ok := secure.NetConn().(*recordSocket)
+	if !ok {
+		return conn.Write(p)
+	}
+	socket.beginGathering()
+	n, err := secure.Write(p)
+	lastErr := socket.endGathering()
+	if err == nil && lastErr != nil {
+		return 0, lastErr
+	}
+	return n, err
+}
+
+func (s *recordSocket) beginGathering() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writers++
+}
+
+func (s *recordSocket) endGathering() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writers--
+	s.flush()
+	return s.err
+}
+
+// Write takes one record.
+func (s *recordSocket) Write(record []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.gathered)+len(record) > gatheredBytes {
+		s.flush()
+	}
+	if s.err != nil {
+		return 0, s.err
+	}
+	if s.writers == 0 {
+		return s.Conn.Write(record)
+	}
+	if s.gathered == nil {
+		s.gathered = Borrow(gatheredBytes)
+	}
+	s.gathered = append(s.gathered, record...)
+	return len(record), nil
+}
+
+func (s *recordSocket) flush() {
+	if s.gathered == nil {
+		return
+	}
+	_, s.err = s.Conn.Write(s.gathered)
+	Return(s.gathered)
+	s.gathered = nil
+}
