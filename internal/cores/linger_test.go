@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+func idle(time.Time) float64 { return 0 }
+
 func TestLingeringFollowsTheRateOfRequests(t *testing.T) {
 	for _, c := range []struct {
 		processors, rate int
@@ -13,11 +15,11 @@ func TestLingeringFollowsTheRateOfRequests(t *testing.T) {
 		{20, 3000, 0}, {20, 8000, MostLinger / 2}, {20, 14000, MostLinger}, {20, 200000, MostLinger},
 		{1, 1000, 0}, {1, 3000, MostLinger},
 	} {
-		var m rateMeter
+		m := rateMeter{busy: idle}
 		now := time.Now()
 		for range 1000 {
 			now = now.Add(time.Millisecond)
-			m.note(c.rate/1000, now, func() int { return c.processors })
+			m.note(c.rate/1000, c.rate/1000, now, func() int { return c.processors })
 		}
 		if got := m.linger(now); (got - c.want).Abs() > time.Microsecond {
 			t.Errorf("%+v: lingers for %v", c, got)
@@ -29,7 +31,7 @@ func TestLingeringFollowsTheRateOfRequests(t *testing.T) {
 }
 
 func TestThePaceIsSlowerOnlyWhileAFleetConnectsToABusyReplica(t *testing.T) {
-	var m rateMeter
+	m := rateMeter{busy: idle}
 	now := time.Now()
 	for _, c := range []struct {
 		requests, connections int // in a second
@@ -38,7 +40,7 @@ func TestThePaceIsSlowerOnlyWhileAFleetConnectsToABusyReplica(t *testing.T) {
 		for range 100 {
 			now = now.Add(10 * time.Millisecond)
 			m.connections.Add(int64(c.connections / 100))
-			m.note(c.requests/100, now, func() int { return ampleProcessors })
+			m.note(c.requests/100, c.requests/100, now, func() int { return ampleProcessors })
 		}
 		if got := m.pace(now); got != c.want {
 			t.Errorf("%+v: the pace is %v", c, got)

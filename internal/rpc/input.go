@@ -21,6 +21,7 @@ const readSize = 64 << 10
 type pass struct {
 	now      time.Time  // when it began
 	wait     admit.Wait // of the calls that it finds
+	short    bool       // processors are, so no client counts as eager
 	sawEager bool       // it has found a client that cannot afford pacing
 	calls    int        // that it has admitted
 	requests int        // frames of them that it has found, and new connections
@@ -269,7 +270,7 @@ func (c *conn) noteData(s *Stream) {
 		c.streak++
 	}
 	c.lastData = now
-	eager := c.streak == eagerStreak
+	eager := c.streak == eagerStreak && !c.parser.short
 	if eager {
 		c.parser.sawEager = true
 	}

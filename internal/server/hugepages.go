@@ -27,9 +27,9 @@ func useHugePages(ctx context.Context) {
 	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
 		return
 	}
-	for used, wasBusy := processTime(), false; wait.Beat(ctx, mergePeriod); {
+	for used, wasBusy := cores.ProcessTime(), false; wait.Beat(ctx, mergePeriod); {
 		before := used
-		used = processTime()
+		used = cores.ProcessTime()
 		busy := float64(used-before) > mergeShare*float64(mergePeriod)
 		if busy && wasBusy && mergeResident(ctx) != nil { // a burst would be over before the merges had paid
 			return

@@ -6,8 +6,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -40,8 +38,8 @@ func fitProcessors(ctx context.Context) {
 	}
 	fit := fitter{count: most, most: most}
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
-	for last, used, idle := time.Now(), processTime(), false; awaitFit(ctx, idle); {
-		now, total := time.Now(), processTime()
+	for last, used, idle := time.Now(), cores.ProcessTime(), false; awaitFit(ctx, idle); {
+		now, total := time.Now(), cores.ProcessTime()
 		busy := float64(total-used) / float64(now.Sub(last))
 		changed := fit.note(busy, waits.queueing())
 		last, used, idle = now, total, busy < idleCores && fit.count <= leastProcessors
@@ -107,10 +105,4 @@ func (m *waitMeter) queueing() bool {
 	}
 	long := m.long - before.long
 	return cores.Pressed() || long >= fewest && float64(long) > queuedShare*float64(m.all-before.all)
-}
-
-func processTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Linux always has this clock
-	return time.Duration(used.Nano())
 }

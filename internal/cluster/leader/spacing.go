@@ -8,7 +8,7 @@ import (
 )
 
 // lingers are the spacings of relaxed batches, as multiples of [cores.Pace]: none at
-// a light load, and so many milliseconds at a heavy one. A request waits half as long on average.
+// a light load, so many milliseconds at a heavy one, and more while processors are short.
 // behindOwn is the leader's while its last batch is being committed, and ends with that commit.
 //
 // journal/decisions/writes/write-waits.md and one-sync.md have what other spacings cost.
@@ -25,9 +25,9 @@ func (c *Caller) spacing(l lingers) batch.Spacing {
 	linger := func(onLeader, elsewhere time.Duration) func() time.Duration {
 		return func() time.Duration {
 			if c.Leading() {
-				return onLeader * cores.Pace()
+				return max(onLeader*cores.Pace(), cores.LeastSpacing())
 			}
-			return elsewhere * cores.Pace()
+			return max(elsewhere*cores.Pace(), cores.LeastSpacing())
 		}
 	}
 	s := batch.Spacing{Prompt: cores.MostLinger, Last: c.Leading, Linger: linger(l.onLeader, l.elsewhere), Behind: linger(l.behindOwn, 0)}
