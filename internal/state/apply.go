@@ -75,6 +75,7 @@ type update struct {
 	effects *Effects
 	rules   schema.Rules
 	decoder *requestDecoder
+	draft   *Draft // may be nil, or another command's
 	caller  *auth.Principal
 	index   uint64
 	base    int64  // the revision before the one being written
@@ -108,7 +109,7 @@ func newUpdate(b *backend.Batch, index uint64, wantReply bool, fx *Effects) upda
 // A refusal is in the result. An error means that this replica cannot go on: its
 // file is damaged, or the command comes from a later version.
 func Apply(b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
-	return applyWithin(0, b, index, term, cmd, wantReply, fx)
+	return applyWithin(0, nil, b, index, term, cmd, wantReply, fx)
 }
 
 // A workspace is the memory that one command after another is applied in.
@@ -119,14 +120,16 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-func applyWithin(limit int64, b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects) (Result, error) {
+func applyWithin(
+	limit int64, draft *Draft, b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects,
+) (Result, error) {
 	rules, err := fx.rulesFor(b)
 	if err != nil {
 		return Result{}, err
 	}
 	w := workspaces.Get().(*workspace)
 	w.update = newUpdate(b, index, wantReply, fx)
-	w.rules = rules
+	w.rules, w.draft = rules, draft
 	w.limit, w.update.decoder = limit, &w.decoder
 	result, err := w.run(term, cmd)
 	if w.update = (update{}); result.unread == nil { // which keeps the request

@@ -8,17 +8,18 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// Foresee names the single keys that applying a usual write may look up. It is only a hint, and needs no state.
-func (c Command) Foresee(p *backend.Preview) {
-	e, err := c.open()
+// Foresee names the single keys that applying a usual write may look up, and begins its draft.
+// It is only a hint, and needs no state.
+func (c Command) Foresee(p *backend.Preview) (d Draft) {
+	e, err := c.openBody()
 	if err != nil {
-		return
+		return d
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	req, ok := w.decoder.usual(e.kind, e.body)
 	if !ok {
-		return
+		return d
 	}
 	switch req := req.(type) {
 	case *pb.PutRequest:
@@ -38,6 +39,7 @@ func (c Command) Foresee(p *backend.Preview) {
 			return true
 		})
 	}
+	return draftOf(solePut(req))
 }
 
 // PrefetchKeys asks for the memory that Foresee will read: a usual write's keys are before and after its value.
@@ -47,8 +49,8 @@ func (c Command) PrefetchKeys() {
 	memory.PrefetchBytes(c[max(len(c)-end, 0):])
 }
 
-// Prefetch asks for the memory that applying the command will read. The processor itself keeps ahead of a longer copy.
-func (c Command) Prefetch() {
+// prefetch asks for the memory that applying the command will read. The processor itself keeps ahead of a longer copy.
+func (c Command) prefetch() {
 	const start, end = 512, 96
 	memory.PrefetchBytes(c[:min(len(c), start)])
 	memory.PrefetchBytes(c[max(len(c)-end, min(len(c), start)):])

@@ -62,6 +62,8 @@ type version struct {
 	value     []byte
 	loaded    bool
 	recordKey []byte
+	// room, if set, is new memory that ends in the key and the value: see [Draft].
+	room []byte
 }
 
 func (v *version) live() bool { return v.number != 0 }
@@ -146,7 +148,13 @@ func (v *version) encode(links []byte) (indexEntry, record []byte) {
 	head = schema.AppendInt(head, int64(len(v.key)))
 
 	keyEnd := len(head) + len(v.key)
-	b := bytes.Join([][]byte{head, v.key, v.value}, nil) // which clears no memory first
+	b := v.room
+	if spare := len(b) - keyEnd - len(v.value); spare >= 0 {
+		b = b[spare:]
+		copy(b, head)
+	} else {
+		b = bytes.Join([][]byte{head, v.key, v.value}, nil) // which clears no memory first
+	}
 	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], slices.Clip(b[keyEnd:])
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
 }

@@ -1,8 +1,11 @@
 package apply
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
@@ -12,8 +15,12 @@ import (
 const (
 	// stretchEntries are looked up together. What they touch stays in a processor's own cache until they are applied.
 	stretchEntries = 64
-	// Readers start only once so many stretches wait. Waking one costs as much as looking up a dozen keys.
-	leastBacklog = 4
+	// stretchBytes end a stretch too, and so bound the memory of its drafts.
+	stretchBytes = 256 << 10
+	// Fewer than leastAnnounced entries start no reader. Waking one costs as much as looking up a dozen keys.
+	leastAnnounced = 12
+	// A reader is started for the queue once so many of its stretches wait for one.
+	leastBacklog = 2
 	// furthestAhead bounds the stretches that are read in vain when a flush ends.
 	furthestAhead = 24
 	// mostReaders keep up with the applier even if each lookup reads the file.
@@ -22,103 +29,211 @@ const (
 	prefetchAhead = 3
 )
 
-// A readAhead looks up the keys of queued entries before they are applied, a stretch at a time.
-// While there is a backlog, readers do that on other goroutines. The applier waits for
-// none of them: if a stretch has no preview that is of use, it makes one itself.
+// A readAhead does for entries what need not wait for their turn, a stretch at a time: it looks their keys up, and
+// drafts their records. Readers do that on other goroutines, while the entries wait to be committed or behind a
+// backlog. The applier waits for none of them: if a stretch has no preview that is of use, it makes one itself.
+//
+// All of it is a hint. So nothing is undone when raft replaces entries that it has announced.
 type readAhead struct {
 	backend *backend.Handle
 	running sync.WaitGroup
 
 	mu        sync.Mutex
-	stretches []*stretch // the applier is at the first
-	taken     int        // of them, by the applier or a reader
+	stretches []*stretch // of the queue; the applier is at the first
+	announced []*stretch // not yet in the queue
 	readers   int
+	// allowed is set while the applier runs. It waits for the readers before its file is closed.
+	allowed bool
 }
 
 // A stretch is some consecutive entries.
 type stretch struct {
-	last     uint64
+	first    uint64
 	commands []state.Command
-	preview  atomic.Pointer[backend.Preview]
+	bytes    int
+	// taken is set once the applier or a reader has begun on it. Then it grows no more.
+	taken  bool
+	result atomic.Pointer[findings]
 }
 
-var previews = sync.Pool{New: func() any { return new(backend.Preview) }}
+// findings are what reading a stretch gives. The drafts hold for the same commit of the file as the preview.
+type findings struct {
+	preview backend.Preview
+	drafts  []state.Draft // one for each command, or none
+}
 
-// add queues entries. A stretch that has not been taken yet is filled up.
+var spareFindings = sync.Pool{New: func() any { return new(findings) }}
+
+func (s *stretch) end() uint64 { return s.first + uint64(len(s.commands)) }
+
+// extend adds a command to a list of stretches. So many more are expected to follow it.
+func extend(list []*stretch, index uint64, command state.Command, more int) []*stretch {
+	if len(list) == 0 || !list[len(list)-1].takes(index) {
+		list = append(list, &stretch{first: index, commands: make([]state.Command, 0, min(1+more, stretchEntries))})
+	}
+	s := list[len(list)-1]
+	s.commands = append(s.commands, command)
+	s.bytes += min(len(command), state.MostDraftBytes)
+	return list
+}
+
+func (s *stretch) takes(index uint64) bool {
+	return !s.taken && s.end() == index && len(s.commands) < stretchEntries && s.bytes < stretchBytes
+}
+
+// announce has readers begin on entries that are not committed yet, unless the applier is far from them.
+func (r *readAhead) announce(entries []*raftpb.Entry) {
+	if len(entries) < leastAnnounced || cores.Most() == 1 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	replaced := func(s *stretch) bool { return s.end() > entries[0].GetIndex() }
+	r.announced = slices.DeleteFunc(r.announced, replaced)
+	for i, e := range entries {
+		if len(r.stretches)+len(r.announced) > furthestAhead {
+			break
+		}
+		r.announced = extend(r.announced, e.GetIndex(), e.GetData(), len(entries)-i-1)
+	}
+	if untaken(r.announced) > leastBacklog*r.readers {
+		r.startReader()
+	}
+}
+
+// add queues entries, in the stretches in which they were announced if there are any.
 func (r *readAhead) add(entries []Entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i := range entries {
-		if n := len(r.stretches); n == r.taken || len(r.stretches[n-1].commands) == stretchEntries {
-			r.stretches = append(r.stretches, &stretch{commands: make([]state.Command, 0, min(len(entries)-i, stretchEntries))})
+		index := entries[i].Index
+		if n := len(r.stretches); n > 0 && r.stretches[n-1].first <= index && index < r.stretches[n-1].end() {
+			continue
 		}
-		s := r.stretches[len(r.stretches)-1]
-		s.last, s.commands = max(s.last, entries[i].Index), append(s.commands, entries[i].Command)
+		r.announced = dropBefore(r.announced, index)
+		if len(r.announced) > 0 && r.announced[0].first <= index {
+			r.stretches = append(r.stretches, r.announced[0])
+			r.announced = slices.Delete(r.announced, 0, 1)
+		} else {
+			r.stretches = extend(r.stretches, index, entries[i].Command, len(entries)-i-1)
+		}
 	}
 }
 
-// prepare gives b the preview for an entry, and returns the last index that this covers.
-func (r *readAhead) prepare(b *backend.Batch, index uint64) (last uint64) {
+// A reading is what the applier has for the entries from first to last.
+type reading struct {
+	first, last uint64
+	drafts      []state.Draft
+}
+
+// draft returns an entry's, or nil.
+func (r *reading) draft(index uint64) *state.Draft {
+	if index < r.first || index-r.first >= uint64(len(r.drafts)) {
+		return nil
+	}
+	return &r.drafts[index-r.first]
+}
+
+// prepare gives b the preview for an entry, and returns the drafts that go with it.
+func (r *readAhead) prepare(b *backend.Batch, index uint64) reading {
 	r.pass(index - 1)
 	s := r.takeFirst()
-	p := s.preview.Load()
-	if p == nil || !p.Serves(b) {
-		p = s.read(b.Preview)
+	if s == nil { // the entry was passed before a swap to a file with a lower index
+		return reading{}
 	}
-	b.Use(p)
-	return s.last
+	found := s.result.Load()
+	if found == nil || !found.preview.Serves(b) {
+		found = s.foresee(b.Preview)
+		found.dropDrafts() // here they would save nothing
+		s.result.Store(found)
+	}
+	b.Use(&found.preview)
+	return reading{first: s.first, last: s.end() - 1, drafts: found.drafts}
 }
 
-// read makes the stretch's preview from a view or a batch.
-func (s *stretch) read(preview func(*backend.Preview, func())) *backend.Preview {
-	p := previews.Get().(*backend.Preview)
-	preview(p, func() {
+// foresee makes the stretch's preview from a view or a batch, and begins its drafts.
+func (s *stretch) foresee(preview func(*backend.Preview, func())) *findings {
+	found := spareFindings.Get().(*findings)
+	preview(&found.preview, func() {
 		for i, c := range s.commands {
 			if i+prefetchAhead < len(s.commands) {
 				s.commands[i+prefetchAhead].PrefetchKeys()
 			}
-			c.Foresee(p)
+			found.drafts = append(found.drafts, c.Foresee(&found.preview))
 		}
 	})
-	s.preview.Store(p)
-	return p
+	return found
 }
 
-// pass drops the stretches that end at or before an index. No batch may go on using their previews.
+func (f *findings) dropDrafts() { f.drafts = slices.Delete(f.drafts, 0, len(f.drafts)) }
+
+// pass drops the stretches that end at or before an index. No batch may go on using their findings.
 func (r *readAhead) pass(index uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	passed := 0
-	for ; passed < len(r.stretches) && r.stretches[passed].last <= index; passed++ {
-		if p := r.stretches[passed].preview.Load(); p != nil {
-			p.Reset()
-			previews.Put(p)
+	r.stretches = dropBefore(r.stretches, index+1)
+	r.announced = dropBefore(r.announced, index+1)
+}
+
+// dropBefore drops the first stretches of a list, as far as they have no entry from an index on.
+func dropBefore(list []*stretch, index uint64) []*stretch {
+	for len(list) > 0 && list[0].end() <= index {
+		if found := list[0].result.Load(); found != nil {
+			found.preview.Reset()
+			found.dropDrafts()
+			spareFindings.Put(found)
 		}
+		list[0] = nil
+		list = list[1:]
 	}
-	clear(r.stretches[:passed])
-	r.stretches, r.taken = r.stretches[passed:], max(r.taken-passed, 0)
+	return list
 }
 
 // takeFirst returns the applier's stretch, and starts another reader if too few are ready behind it.
 func (r *readAhead) takeFirst() *stretch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.stretches) == 0 { // the entry was passed before a swap to a file with a lower index
-		return new(stretch)
+	if len(r.stretches) == 0 {
+		return nil
 	}
-	r.taken = max(r.taken, 1)
-	if len(r.stretches)-r.taken >= leastBacklog && r.taken <= furthestAhead/(2+r.readers) && r.readers < min(max(cores.Most()/2, 1), mostReaders) {
+	r.stretches[0].taken = true
+	near := r.near()
+	waiting := untaken(near)
+	if waiting >= leastBacklog && len(near)-waiting <= furthestAhead/(2+r.readers) {
+		r.startReader()
+	}
+	return r.stretches[0]
+}
+
+// near returns the stretches of the queue that are worth reading now.
+func (r *readAhead) near() []*stretch { return r.stretches[:min(len(r.stretches), furthestAhead)] }
+
+func untaken(list []*stretch) (count int) {
+	for _, s := range list {
+		if !s.taken {
+			count++
+		}
+	}
+	return count
+}
+
+// startReader needs r.mu.
+func (r *readAhead) startReader() {
+	if r.allowed && r.readers < min(max(cores.Most()/2, 1), mostReaders) {
 		r.readers++
 		r.running.Go(r.readOn)
 	}
-	return r.stretches[0]
 }
 
 func (r *readAhead) readOn() {
 	for s := r.takeNext(); s != nil; s = r.takeNext() {
 		view := r.backend.Pin()
-		s.read(view.Preview)
+		found := s.foresee(view.Preview)
+		for i := range found.drafts {
+			found.drafts[i].Complete()
+		}
 		view.Release()
+		s.result.CompareAndSwap(nil, found) // unless the applier has overtaken it
 	}
 }
 
@@ -126,13 +241,26 @@ func (r *readAhead) readOn() {
 func (r *readAhead) takeNext() *stretch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.taken >= min(len(r.stretches), furthestAhead) {
-		r.readers--
-		return nil
+	for _, list := range [...][]*stretch{r.near(), r.announced} {
+		for _, s := range list {
+			if !s.taken && r.allowed {
+				s.taken = true
+				return s
+			}
+		}
 	}
-	r.taken++
-	return r.stretches[r.taken-1]
+	r.readers--
+	return nil
 }
 
-// stop waits for the readers, who end soon once the applier stands still.
-func (r *readAhead) stop() { r.running.Wait() }
+func (r *readAhead) allow(readers bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.allowed = readers
+}
+
+// stop waits for the readers.
+func (r *readAhead) stop() {
+	r.allow(false)
+	r.running.Wait()
+}

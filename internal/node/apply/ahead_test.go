@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
@@ -63,6 +64,35 @@ func (m *machine) verifyFile() {
 	check(m.t, errors.Join(image.Verify(m.t.Context()), image.Close()))
 }
 
+// runAnnounced announces entries some time before it enqueues them, in other portions.
+// Now and then it announces other commands in their place, as a leader does whose entries are replaced.
+func (m *machine) runAnnounced(entries []Entry, random *rand.Rand) {
+	ctx, stop := context.WithCancel(m.t.Context())
+	ended := make(chan error)
+	go func() { ended <- m.Run(ctx, Unobserved{}) }()
+	for announced, queued := 0, 0; queued < len(entries); {
+		end := min(announced+random.IntN(150), len(entries))
+		replaced := random.IntN(5) == 0
+		var logged []*raftpb.Entry
+		for _, e := range entries[announced:end] {
+			if replaced {
+				e.Command = entries[random.IntN(len(entries))].Command
+			}
+			logged = append(logged, &raftpb.Entry{Index: &e.Index, Data: e.Command})
+		}
+		m.Announce(logged)
+		announced = end
+		end = queued + random.IntN(announced-queued+1)
+		if end > queued {
+			m.Enqueue(entries[queued:end], func([]state.Member) {})
+			queued = end
+			check(m.t, m.Await(ctx, entries[queued-1].Index))
+		}
+	}
+	stop()
+	check(m.t, <-ended)
+}
+
 // One machine applies a backlog while its file is flushed again and again, so that previews are made
 // by readers and by the applier, and go out of date. The other applies one entry at a time, with none.
 func TestReadingAheadChangesNoResult(t *testing.T) {
@@ -85,7 +115,8 @@ func TestReadingAheadChangesNoResult(t *testing.T) {
 		}
 	})
 	for part := range slices.Chunk(entries, 3000) {
-		ahead.run(part, 100, 50)
+		ahead.run(part[:1500], 100, 50)
+		ahead.runAnnounced(part[1500:], random)
 		ahead.verifyFile()
 	}
 	stop()
@@ -104,7 +135,7 @@ func TestReadingAheadChangesNoResult(t *testing.T) {
 	if ahead.hash() != plain.hash() {
 		t.Error("the states differ")
 	}
-	if left := len(ahead.ahead.stretches); left > 0 {
+	if left := len(ahead.ahead.stretches) + len(ahead.ahead.announced); left > 0 {
 		t.Errorf("%d stretches are still held", left)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -20,40 +21,50 @@ type timer struct {
 // So a restart is one lookup, and the search is a pass over memory. The zero value is empty.
 type table struct {
 	timers []timer
-	places map[int64]int // by lease ID
+	places memory.Table[int] // by lease ID
 	// soonest is no later than any deadline.
 	soonest time.Duration
 }
 
 func (t *table) get(id int64) (timer, bool) {
-	if place, ok := t.places[id]; ok {
-		return t.timers[place], true
+	if place := t.places.Get(uint64(id)); place != nil {
+		return t.timers[*place], true
 	}
 	return timer{}, false
 }
 
+// prefetch asks for the memory of the timers that are about to be restarted, so that the waits for it overlap.
+func (t *table) prefetch(changes []state.LeaseChange) {
+	for i := range changes {
+		t.places.Prefetch(uint64(changes[i].ID))
+	}
+	for i := range changes {
+		if place := t.places.Get(uint64(changes[i].ID)); place != nil {
+			memory.PrefetchWhole(&t.timers[*place])
+		}
+	}
+}
+
 func (t *table) set(fresh timer) {
 	t.soonest = min(t.soonest, fresh.deadline)
-	if place, ok := t.places[fresh.ID]; ok {
-		t.timers[place] = fresh
+	if place := t.places.Get(uint64(fresh.ID)); place != nil {
+		t.timers[*place] = fresh
 		return
 	}
-	if t.places == nil {
-		t.places = map[int64]int{}
-	}
-	t.places[fresh.ID] = len(t.timers)
+	t.places.Set(uint64(fresh.ID), len(t.timers))
 	t.timers = append(t.timers, fresh)
 }
 
 func (t *table) remove(id int64) {
-	place, ok := t.places[id]
-	if !ok {
+	place := t.places.Get(uint64(id))
+	if place == nil {
 		return
 	}
 	last := t.timers[len(t.timers)-1]
-	t.timers[place], t.places[last.ID] = last, place
+	t.timers[*place] = last
+	t.places.Set(uint64(last.ID), *place)
 	t.timers = t.timers[:len(t.timers)-1]
-	delete(t.places, id)
+	t.places.Delete(uint64(id))
 }
 
 // A dueTest says which timers have run out at one moment.

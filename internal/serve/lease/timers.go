@@ -150,10 +150,14 @@ func (t *Timers) Observe(changes []state.LeaseChange) {
 		t.wake.Raise()
 	}
 	now := t.clock.now()
-	for _, change := range changes {
-		t.restart(change, now, !change.OnlyStamped)
-		if t.rebuild != nil {
-			t.rebuild.observed[change.ID] = true
+	const prefetched = 32 // about as many waits for memory as a processor can overlap
+	for some := range slices.Chunk(changes, prefetched) {
+		t.running.prefetch(some)
+		for _, change := range some {
+			t.restart(change, now, !change.OnlyStamped)
+			if t.rebuild != nil {
+				t.rebuild.observed[change.ID] = true
+			}
 		}
 	}
 }

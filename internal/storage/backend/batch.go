@@ -170,6 +170,7 @@ func (b *Batch) Publish() {
 		panic("backend: Publish of a batch that has spilled, or that a later Begin, Install or Close ended")
 	}
 	defer h.dropBatch()
+	b.parent.generation.memo.learn(b)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// Since Begin, a flush may have moved the same state to other layers. The

@@ -4,21 +4,23 @@ import (
 	"bytes"
 	"encoding/binary"
 	"unique"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // notes are what the applier has worked out from families of keys. A family is those of a bucket's keys that start
 // with one big-endian number. Like a memo's entry, a note holds for any later batch, until its family is written.
-type notes [buckets]map[uint64]unique.Handle[string]
+type notes [buckets]memory.Table[unique.Handle[string]]
 
 func (n *notes) forget(b Bucket, key []byte) {
-	if n[b] != nil && len(key) >= memoKeyBytes {
-		delete(n[b], binary.BigEndian.Uint64(key))
+	if len(key) >= memoKeyBytes {
+		n[b].Delete(binary.BigEndian.Uint64(key))
 	}
 }
 
 // Note returns what SetNote was given for a family, if none of its keys has been written or deleted since.
 func (b *Batch) Note(bucket Bucket, family uint64) (note string, ok bool) {
-	if kept, ok := b.parent.generation.notes[bucket][family]; ok {
+	if kept := b.parent.generation.notes[bucket].Get(family); kept != nil {
 		return kept.Value(), true
 	}
 	return "", false
@@ -31,14 +33,10 @@ func (b *Batch) SetNote(bucket Bucket, family uint64, note string) {
 	if b.Spilled() || bytes.HasPrefix(b.upper.seek(bucket, prefix).key, prefix) {
 		return
 	}
-	n := &b.parent.generation.notes
-	if n[bucket] == nil {
-		n[bucket] = map[uint64]unique.Handle[string]{}
-	}
-	n[bucket][family] = unique.Make(note)
+	b.parent.generation.notes[bucket].Set(family, unique.Make(note))
 }
 
 // DropNote frees the note of a family that will not be asked about again.
 func (b *Batch) DropNote(bucket Bucket, family uint64) {
-	delete(b.parent.generation.notes[bucket], family)
+	b.parent.generation.notes[bucket].Delete(family)
 }

@@ -68,6 +68,14 @@ func (p *Preview) find(b Bucket, key []byte, hash uint64) *btree.Lookup {
 	return nil
 }
 
+// Previewed is Get for a view that has made p, and takes from it what it can.
+func (v *View) Previewed(p *Preview, b Bucket, key []byte) ([]byte, error) {
+	if l := p.find(b, key, hashKey(key)); l != nil && l.Err == nil { // Want left out what the overlays have
+		return l.Value, nil
+	}
+	return v.Get(b, key)
+}
+
 // Serves reports whether p is of the commit that b reads.
 func (p *Preview) Serves(b *Batch) bool { return p.base == b.base }
 
