@@ -17,9 +17,10 @@ type memo [buckets]struct {
 
 const memoKeyBytes = 8
 
+// A shortValue has room for any lease. One with an owner and a client takes up to 29 bytes.
 type shortValue struct {
 	size  uint8
-	bytes [23]byte
+	bytes [31]byte
 }
 
 func (m *memo) keep(b Bucket, key, value []byte) {
