@@ -3,7 +3,8 @@ package client
 import "time"
 
 // backlogPatience is how long the backlog may stand still for input that never ends.
-const backlogPatience = 2 * time.Millisecond
+// One dial brings about a millisecond of work, so this leaves nearly all of the loop to the traffic.
+const backlogPatience = 20 * time.Millisecond
 
 // backlog is work that thousands of real clients would do at once, and one thread cannot.
 type backlog struct {
@@ -22,7 +23,10 @@ func (l *Loop) serveRest() {
 		l.serve(unasked, 0)
 		return
 	}
-	until, most := time.Now().Add(fullTurn), len(l.unflushed)+turnWrites
+	until, most := time.Now(), len(l.unflushed)+turnWrites
+	if !l.behind { // or else the requests' lateness would pass for the servers'
+		until = until.Add(fullTurn)
+	}
 	l.serve(unasked, 0)
 	for now := time.Now(); len(b.work) > 0 && (now.Before(until) && len(l.unflushed) < most || now.Sub(b.moved) > backlogPatience); now = b.moved {
 		run := b.work[0]

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
@@ -36,6 +37,16 @@ type caller struct {
 
 func dial(t *testing.T, target client.Target, stock bool) caller {
 	t.Helper()
+	dialer := newDialer(t, target, stock)
+	conn, err := connect(t, dialer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return caller{dialer.Loop, conn}
+}
+
+func newDialer(t *testing.T, target client.Target, stock bool) client.Dialer {
+	t.Helper()
 	loop, err := client.NewLoop()
 	if err != nil {
 		t.Fatal(err)
@@ -43,19 +54,20 @@ func dial(t *testing.T, target client.Target, stock bool) caller {
 	var running sync.WaitGroup
 	running.Go(func() { loop.Run(t.Context(), func(time.Time) time.Duration { return time.Hour }) })
 	t.Cleanup(running.Wait)
-	dialer := client.Dialer{Loop: loop, Target: target, Stock: stock, Loopback: net.IPv4(127, 0, 0, 2)}
+	return client.Dialer{Loop: loop, Target: target, Stock: stock, Loopback: net.IPv4(127, 0, 0, 2)}
+}
+
+func connect(t *testing.T, dialer client.Dialer) (client.Conn, error) {
 	var conn client.Conn
 	done := make(chan error)
-	loop.Post(func() {
-		dialer.Dial(t.Context(), target.Endpoints[0], func(made client.Conn, err error) {
+	dialer.Loop.Post(func() {
+		dialer.Dial(t.Context(), dialer.Target.Endpoints[0], func(made client.Conn, err error) {
 			conn = made
 			done <- err
 		})
 	})
-	if err := <-done; err != nil {
-		t.Fatal(err)
-	}
-	return caller{loop, conn}
+	err := <-done
+	return conn, err
 }
 
 func (c caller) call(method string, request, reply proto.Message) error {
@@ -287,5 +299,20 @@ func TestAReplyOutlastsOtherInputUntilItsCallEnds(t *testing.T) {
 	var reply pb.RangeResponse
 	if err := c.call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("mine"), Serializable: true}, &reply); err != nil || string(reply.Kvs[0].Key) != "mine" {
 		t.Errorf("got %v, %v", &reply, err)
+	}
+}
+
+func TestAPreparedConnectionTrustsOnlyItsAuthority(t *testing.T) {
+	servers := clustertest.Start(t, cluster.Options{Size: 1, TLS: true})
+	stranger := certstest.Bundle(t, certstest.Authority(t, "stranger"))
+	for authority, trusted := range map[string]bool{servers.CAFile(): true, stranger: false} {
+		dialer := newDialer(t, client.Target{Endpoints: servers.Endpoints(), CAFile: authority}, false)
+		dialer.Loop.Post(func() { dialer.Prepare(servers.Endpoints()[0]) })
+		for _, kind := range []string{"prepared", "later"} {
+			_, err := connect(t, dialer)
+			if (err == nil) != trusted {
+				t.Errorf("a %s connection to a server that is trusted: %v, gives %v", kind, trusted, err)
+			}
+		}
 	}
 }

@@ -1,11 +1,9 @@
 package client
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -62,9 +60,9 @@ type leanConn struct {
 	header  headerBlock
 }
 
-func newLeanConn(loop *Loop, fd int, address *url.URL, token string) *leanConn {
+func newLeanConn(loop *Loop) *leanConn {
 	c := &leanConn{
-		loop: loop, socket: socket{fd: fd}, origin: unique.Make(origin{address.Scheme, address.Host, token}),
+		loop: loop, socket: socket{fd: noSocket},
 		headers: headerTable{limit: headerTableBytes}, nextID: 1, window: initialWindow, streamWindow: initialWindow,
 		inflow: inflow{window: initialWindow},
 	}
@@ -73,8 +71,8 @@ func newLeanConn(loop *Loop, fd int, address *url.URL, token string) *leanConn {
 	return c
 }
 
-func (c *leanConn) begin(secure *tls.Config, greeted func(error)) {
-	c.greeted = greeted
+func (c *leanConn) begin(fd int, to origin, greeted func(error)) {
+	c.socket.fd, c.origin, c.greeted = fd, unique.Make(to), greeted
 	c.loop.After(CallTimeout, func() {
 		if c.greeted != nil {
 			c.Poll()
@@ -88,8 +86,8 @@ func (c *leanConn) begin(secure *tls.Config, greeted func(error)) {
 		c.fail(err)
 		return
 	}
-	if secure != nil {
-		c.beginHandshake(secure)
+	if c.handshake != nil {
+		c.needsFlush() // for its hello
 	} else {
 		c.writePreface()
 	}

@@ -37,8 +37,8 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 			d.Loop.After(0, func() { done(nil, err) })
 			return
 		}
-		conn := newLeanConn(d.Loop, fd, address, d.Target.Token)
-		conn.begin(secure, func(err error) {
+		conn := d.Loop.takeConn(secure)
+		conn.begin(fd, origin{address.Scheme, address.Host, d.Target.Token}, func(err error) {
 			if d.Pings.After > 0 {
 				conn.pingWhenQuiet(d.Pings)
 			}
@@ -61,6 +61,19 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 			_ = unix.Close(fd)
 		}
 	}()
+}
+
+// Prepare makes the keys and the hello for a later Dial, which are a quarter of a handshake's work.
+// Each client of a real crowd has a processor of its own for them. The server sees no difference.
+func (d Dialer) Prepare(endpoint string) {
+	address, err := parseEndpoint(endpoint)
+	if err != nil || d.Stock {
+		return
+	}
+	secure, err := d.tlsConfig(address)
+	if err == nil && secure != nil { // Dial reports any error
+		d.Loop.hellos[secure] = append(d.Loop.hellos[secure], d.Loop.newSecureConn(secure))
+	}
 }
 
 // startConnecting needs no goroutine, and none of package net's other system calls, which a crowd that reconnects

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/memory"
 )
 
 const (
@@ -41,10 +43,12 @@ type Loop struct {
 	events        []unix.EpollEvent
 	ready         [lines][]visit
 	woken         bool
+	behind        bool // more was due than the last turn could send
 	fields        fieldSet
 	callFields    map[callKind]*callFields
 	knownBlocks   map[string]headerBlock // see standsAlone
 	tlsConfigs    map[tlsTarget]*tls.Config
+	hellos        map[*tls.Config][]*leanConn // see Dialer.Prepare
 	readBuffer    []byte
 	lent          []lentReply
 	decoder       decoder
@@ -65,6 +69,7 @@ func NewLoop() (*Loop, error) {
 	l := &Loop{
 		epoll: epoll, knownBlocks: map[string]headerBlock{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, tlsConfigs: map[tlsTarget]*tls.Config{},
 		readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch),
+		hellos: map[*tls.Config][]*leanConn{},
 	}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
@@ -99,6 +104,7 @@ func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) 
 		now, before := time.Now(), l.calls.Len()
 		l.runTimers(now)
 		wait := min(pace(now), longestWait)
+		l.behind = wait <= 0
 		l.flush()
 		wait = l.untilTimer(now, wait)
 		begun := l.calls.Len() - before
@@ -149,9 +155,21 @@ func (l *Loop) runPosted() {
 
 func (l *Loop) flush() {
 	for i := 0; i < len(l.unflushed); i++ { // a failed write runs callbacks, which may add to the list
+		if i+2 < len(l.unflushed) {
+			prefetch(l.unflushed[i+1], l.unflushed[i+2])
+		}
 		l.unflushed[i].flush()
 	}
 	l.unflushed = l.unflushed[:0]
+}
+
+// prefetch fetches the state of the next two connections while the loop works on one.
+// With thousands of them none is in the cache, and waiting for memory is much of the loop's time.
+func prefetch(next, afterNext *leanConn) {
+	memory.PrefetchWhole(afterNext)
+	if next.socket.tls != nil {
+		memory.PrefetchWhole(next.socket.tls)
+	}
 }
 
 func (l *Loop) add(conn *leanConn) {
@@ -180,6 +198,11 @@ func (l *Loop) close() {
 	for _, conn := range l.conns {
 		if conn != nil {
 			conn.socket.close()
+		}
+	}
+	for _, prepared := range l.hellos {
+		for _, conn := range prepared {
+			conn.handshake.stop()
 		}
 	}
 	_ = unix.Close(l.wakeup)

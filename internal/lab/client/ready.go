@@ -16,7 +16,8 @@ const (
 
 const (
 	// A line is served for this long between two looks at the timers. The second has
-	// the short turn, unless its first socket has waited for longWait or a backlog waits behind it.
+	// the short turn, unless its first socket has waited for longWait, or a backlog waits behind it
+	// and the loop is on time.
 	fullTurn  = time.Millisecond
 	shortTurn = 100 * time.Microsecond
 	longWait  = 250 * time.Millisecond
@@ -74,10 +75,13 @@ func (l *Loop) serve(line, least int) {
 	}
 	least = min(least, len(l.ready[line]))
 	since, now, turn := l.ready[line][0].since, time.Now(), fullTurn
-	if line == unasked && now.Sub(since) < longWait && len(l.backlog.work) == 0 {
+	if line == unasked && now.Sub(since) < longWait && (l.behind || len(l.backlog.work) == 0) {
 		turn = shortTurn
 	}
 	for until := now.Add(turn); len(l.ready[line]) > 0 && (least > 0 || now.Before(until)); now = time.Now() {
+		if queue := l.ready[line]; len(queue) > 2 {
+			prefetch(queue[1].conn, queue[2].conn)
+		}
 		conn, waiting := l.ready[line][0].conn, l.ready[line][0].since
 		if l.ready[line] = l.ready[line][1:]; conn.inLine[line] { // or else it was served from the other line
 			conn.inLine = [lines]bool{}

@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// noSocket stands for the descriptor of a connection that is prepared, and not yet dialled.
+const noSocket = -1
+
 // socket is a TCP connection, with or without TLS, that never blocks.
 // Its Read and Write are the layer under TLS.
 type socket struct {
@@ -53,7 +56,7 @@ func (s *socket) readSome(p []byte) (int, error) {
 // Write keeps what the kernel does not take at once.
 func (s *socket) Write(p []byte) (int, error) {
 	rest, err := p, error(nil)
-	if len(s.unsent) == 0 {
+	if len(s.unsent) == 0 && s.fd != noSocket {
 		rest, err = s.writeSome(p)
 	}
 	s.unsent = append(s.unsent, rest...)

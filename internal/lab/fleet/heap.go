@@ -19,8 +19,8 @@ const (
 	// as latency that is no server's fault.
 	workerGC = "GOGC=1600"
 	// The keys stand for the size of a run, so that a small one warms next to nothing.
-	warmBytesPerKey = 4 << 10
-	mostWarmBytes   = 1 << 30
+	warmBytesPerKey = 8 << 10
+	mostWarmBytes   = 2 << 30
 )
 
 func warmBytes(keys int) int { return min(keys*warmBytesPerKey, mostWarmBytes) }

@@ -31,6 +31,7 @@ func (s *shard) start(plan Plan) {
 	s.plan, s.record.Start, s.reader.atVictim = plan, at, s.agentsAt(plan.Victim)
 	share := float64(len(s.agents)) / float64(s.Connections)
 	s.waveAt = at.Add(firstWave)
+	s.prepareSurge()
 	s.addPoisson(at, share*plan.Reads, s.reader.sendRead)
 	s.addPoisson(at, share*(plan.Writes-plan.SmallWrites), s.sendWrite)
 	s.addPoisson(at, share*plan.SmallWrites, s.sendSmallWrite)

@@ -26,8 +26,8 @@ const (
 // surge is what a returning replica meets: a wave starts, and some agents reconnect, and list again or resume.
 func (s *shard) surge() {
 	s.waveAt = time.Now()
-	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
-	for _, i := range random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)] {
+	crowd, random := s.drawCrowd()
+	for _, i := range crowd {
 		a, due := s.agents[i], s.waveAt.Add(seconds(random.Float64()*s.plan.RelistOver.Seconds()))
 		s.inFlight++
 		s.loop.After(time.Until(due), func() {
@@ -39,6 +39,21 @@ func (s *shard) surge() {
 				}
 			}
 		})
+	}
+}
+
+// drawCrowd returns the places of the agents that reconnect in a surge, which are the same at each call.
+func (s *shard) drawCrowd() ([]int, *rand.Rand) {
+	random := rand.New(rand.NewPCG(s.Seed, ^uint64(s.index)))
+	return random.Perm(len(s.agents))[:int(s.plan.Relist*float64(len(s.agents))+0.5)], random
+}
+
+// prepareSurge does some of the crowd's work beforehand, in the time that the warm-up leaves.
+func (s *shard) prepareSurge() {
+	crowd, _ := s.drawCrowd()
+	for _, i := range crowd {
+		a := s.agents[i]
+		s.loop.Defer(func() { a.dialer().Prepare(a.home) })
 	}
 }
 
