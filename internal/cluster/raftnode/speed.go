@@ -33,6 +33,8 @@ func (s *commitSpeed) note(took time.Duration) {
 }
 
 // Speed returns how long this member has lately taken to apply an entry, and to commit a proposal. Zero is unknown.
+// A commit counts as longer than mostQueueing only for slow disks, or a queue would make room for a longer one.
 func (n *Node) Speed() (entry, commit time.Duration) {
-	return time.Duration(n.speed.entryTime.Load()), time.Duration(n.commitSpeed.usual.Load())
+	commit = min(time.Duration(n.commitSpeed.usual.Load()), mostQueueing)
+	return time.Duration(n.speed.entryTime.Load()), max(commit, n.Health.LastingSyncTime())
 }

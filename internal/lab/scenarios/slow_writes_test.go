@@ -66,9 +66,7 @@ func TestBurstOfSmallPutsOnSlowDisksIsNotRefused(t *testing.T) {
 		})
 	}
 	burst.Wait()
-	var fault error
 	if refused.Load() > 0 {
-		fault = fmt.Errorf("%d of %d puts were refused", refused.Load(), puts)
+		t.Errorf("%d of %d puts were refused", refused.Load(), puts)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -28,9 +28,10 @@ const (
 	askPause = 30 * time.Millisecond
 	askLimit = 200 * time.Millisecond
 	// A full window of small writes keeps the applier for a commit's time, so that it never idles, and for
-	// standingTime more, which a read may have to wait. Both together are at most longestWindow.
+	// standingTime more, which a read may have to wait. Both together are at most longestWindow,
+	// which only slow disks reach. It is under the time for which a read waits.
 	standingTime  = 25 * time.Millisecond
-	longestWindow = 100 * time.Millisecond
+	longestWindow = 400 * time.Millisecond
 	// linePoll is how often throttled writes look for room. One that has stood for lastingLine is no burst.
 	linePoll    = 2 * time.Millisecond
 	lastingLine = 3 * time.Second
