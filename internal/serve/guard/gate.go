@@ -86,6 +86,8 @@ type share struct {
 	user    string
 	units   int // under way
 	waiting ticketQueue
+	stretch stretch
+	load    *load // nil unless its writes have piled up
 }
 
 // A gate gives every user the same bound on the writes under way, while one floods and another is there to suffer.
@@ -95,6 +97,7 @@ type gate struct {
 	mu      sync.Mutex
 	users   map[string]*share
 	spare   []*share
+	loads   map[string]*load // by user, whether or not it has a share
 	waiting int
 	company company
 	flood   floodWatch
@@ -127,11 +130,14 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 	t.units, t.waiter = 1+bytes/unitBytes, w
 	g.mu.Lock()
 	s := g.shareOf(user)
-	if g.bound == nil && s.units >= floodUnits {
+	if g.bound == nil && s.units >= floodUnits && !s.load.covers(s.units) {
 		g.suspect(s, c)
-	} else if g.bound != nil && g.flood.pardons(s.units+s.waiting.units, g.bound) {
-		g.bound = nil
-		passed, refused := g.release(s, time.Now())
+	}
+	if s.waiting.length > 0 {
+		now := time.Now()
+		s.stretch.arrived += t.units
+		g.review(s, now)
+		passed, refused := g.release(s, now)
 		defer passed.proceed()
 		defer refused.refuse()
 	}
@@ -162,7 +168,7 @@ func (g *gate) shareOf(user string) *share {
 	} else {
 		s = new(share)
 	}
-	s.user, g.users[user] = user, s
+	s.user, s.load, g.users[user] = user, g.loads[user], s
 	return s
 }
 
@@ -171,19 +177,19 @@ func (g *gate) suspect(s *share, c state.Credential) {
 	switch now := time.Now(); {
 	case !g.flood.floods(s.units, now):
 	case g.company.present(now):
-		g.bound, g.flood.peak = newBound(s.units, now), max(g.flood.peak, s.units)
+		g.bound = newBound(s.units, now)
 	default:
 		g.company.listen(s.user, c, now)
 	}
 }
 
 func (g *gate) hasRoom(s *share, t *Ticket) bool {
-	return g.bound == nil || s.units == 0 || g.bound.admits(s.units+t.units)
+	return g.bound == nil || s.units == 0 || s.load.covers(s.units+t.units) || g.bound.admits(s.units+t.units)
 }
 
 func (g *gate) pass(s *share, t *Ticket) {
 	t.ahead, s.units = s.units, s.units+t.units
-	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits || g.flood.samples() {
+	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits {
 		t.since = time.Now()
 	}
 }
@@ -197,10 +203,9 @@ func (g *gate) leave(t *Ticket) {
 	var passed, refused ticketQueue
 	g.mu.Lock()
 	t.share, s.units = nil, s.units-t.units
+	s.stretch.ended += t.units
 	if g.bound == nil && t.ahead >= floodUnits {
-		g.flood.observe(t.since, time.Now(), t.ahead)
-	} else if g.bound == nil && !t.since.IsZero() {
-		g.flood.noteUsual(time.Since(t.since))
+		g.flood.observe(t.since, time.Now())
 	}
 	if g.bound != nil || s.waiting.length > 0 {
 		now := time.Now()
@@ -227,9 +232,10 @@ func (g *gate) release(s *share, now time.Time) (passed, refused ticketQueue) {
 			g.pass(s, next)
 			passed.push(s.waiting.pop())
 		} else {
-			break
+			return passed, refused
 		}
 	}
+	s.stretch = stretch{}
 	return passed, refused
 }
 

@@ -17,10 +17,15 @@ type model struct {
 	commit, work time.Duration
 	bytes        int
 	gates        []*gate
+	// crowding is added to a write for each that began in the last crowdTime, as on processors that are nearly full.
+	crowding time.Duration
 
 	mu        sync.Mutex
 	busyUntil time.Time
+	recent    []time.Time
 }
+
+const crowdTime = 20 * time.Millisecond
 
 func newModel(commit, work time.Duration) *model {
 	m := &model{commit: commit, work: work}
@@ -39,7 +44,11 @@ func (m *model) write(at *gate, user string) error {
 	}
 	m.mu.Lock()
 	m.busyUntil = time.Now().Add(max(time.Until(m.busyUntil), 0) + m.work)
-	took := time.Until(m.busyUntil) + m.commit
+	m.recent = append(m.recent, time.Now())
+	for time.Since(m.recent[0]) > crowdTime {
+		m.recent = m.recent[1:]
+	}
+	took := time.Until(m.busyUntil) + m.commit + time.Duration(len(m.recent))*m.crowding
 	m.mu.Unlock()
 	time.Sleep(took)
 	for _, g := range m.gates {

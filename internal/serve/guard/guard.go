@@ -57,7 +57,7 @@ func New(opts Options) *Guard {
 		spared:  declare.Counter("swapline_screened_writes_total", "Writes that were denied, or refused by a quota, without a log entry."),
 		limited: declare.Counter("swapline_rate_limited_requests_total", "Requests refused by a rate limit."),
 		gate: gate{
-			company: company{assumed: opts.Partial}, users: map[string]*share{},
+			company: company{assumed: opts.Partial}, users: map[string]*share{}, loads: map[string]*load{},
 			delayed: declare.Counter("swapline_flood_delayed_writes_total", "Writes that waited, or were refused, behind their own user's flood."),
 		},
 	}

@@ -1,0 +1,86 @@
+package guard
+
+// A flood sends as fast as it is answered, so it has as many writes outstanding when it is held back. A load comes at
+// its own rate, and piles up for as long as it is held back, until its writes are refused. So a user whose writes pile
+// up gets a credit, which lets twice its usual number pass the bound. The credit doubles while they still pile up,
+// and is lost if the largest does not help: the cluster then cannot carry the load.
+// See journal/decisions/load/a-load-is-no-flood.md.
+
+import (
+	"maps"
+	"time"
+)
+
+// A load is what the gate has learnt of a user whose writes have piled up.
+type load struct {
+	// credit is how many units it may have under way, whatever the bound.
+	credit int
+	// carried is the units a second that ended under the largest credit, if that was lost. A lower rate earns another.
+	carried float64
+	expires time.Time
+}
+
+// covers reports whether the credit is enough for so many units. The load may be nil.
+func (l *load) covers(units int) bool {
+	return l != nil && units <= l.credit && time.Now().Before(l.expires)
+}
+
+// A stretch is a time throughout which some of a user's writes have been waiting.
+type stretch struct {
+	began time.Time // zero until the first has waited for settleTime
+	// waiting is the units that waited then. The others count the units since.
+	waiting, arrived, ended int
+	// missed is set if the stretch before it ended in a pile, under the largest credit.
+	missed bool
+}
+
+// rate returns so many units as units a second.
+func (s *stretch) rate(units int, now time.Time) float64 {
+	return float64(units) / now.Sub(s.began).Seconds()
+}
+
+// piledUp reports whether the user's outstanding writes have grown by most of those that were waiting.
+// A flood's cannot, since nearly all of them were among those.
+func (s *stretch) piledUp(now time.Time) bool {
+	return s.arrived-s.ended > s.waiting*3/4+leastUnits && now.Sub(s.began) >= settleTime/2
+}
+
+// review judges a user who has writes waiting.
+func (g *gate) review(s *share, now time.Time) {
+	past := s.stretch
+	next := stretch{began: now, waiting: s.waiting.units}
+	if past.began.IsZero() {
+		if now.Sub(s.waiting.first.since) >= settleTime {
+			s.stretch = next
+		}
+		return
+	}
+
+	var known load
+	if s.load != nil && now.Before(s.load.expires) {
+		known = *s.load
+	}
+	if !past.piledUp(now) || past.ended < known.credit { // in a stall, any credit is too small
+		return
+	}
+	rate := past.rate(past.arrived, now)
+	switch {
+	case known.carried > 0 && rate >= known.carried:
+	case known.credit < torrentUnits:
+		usual := int(rate * max(g.flood.took, slowWrite).Seconds())
+		credit := min(2*max(usual, known.credit, floodUnits), torrentUnits)
+		g.remember(s, load{credit: credit, expires: now.Add(creditTime)})
+	case past.missed:
+		g.remember(s, load{carried: past.rate(past.ended, now), expires: now.Add(overloadTime)})
+	default: // it may have been one stall
+		next.missed = true
+	}
+	s.stretch = next
+}
+
+// remember keeps a user's load, and forgets those that have expired.
+func (g *gate) remember(s *share, l load) {
+	now := time.Now()
+	maps.DeleteFunc(g.loads, func(_ string, other *load) bool { return !now.Before(other.expires) })
+	s.load, g.loads[s.user] = &l, &l
+}

@@ -1,0 +1,93 @@
+package guard
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// offer sends a user's writes to the first replica at a rate, whatever the replies.
+// It returns what waits for them, and gives their times in order. A refusal counts as an hour.
+func (m *model) offer(user string, rate int, length time.Duration) (await func() []time.Duration) {
+	var all sync.WaitGroup
+	took := make([]time.Duration, int(float64(rate)*length.Seconds()))
+	began := time.Now()
+	all.Go(func() {
+		for i := range took {
+			due := began.Add(time.Duration(i) * time.Second / time.Duration(rate))
+			time.Sleep(time.Until(due))
+			all.Go(func() {
+				took[i] = time.Hour
+				if m.write(m.gates[0], user) == nil {
+					took[i] = time.Since(due)
+				}
+			})
+		}
+	})
+	return func() []time.Duration {
+		all.Wait()
+		slices.Sort(took)
+		return took
+	}
+}
+
+// newCrowdedModel takes 3 ms for a write alone, and 21 ms at 6,000 a second. It can carry 10,000.
+func newCrowdedModel() *model {
+	m := newModel(3*time.Millisecond, 100*time.Microsecond)
+	m.crowding = 150 * time.Microsecond
+	return m
+}
+
+func TestALoadThatSlowsWritesIsHeldBackOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newCrowdedModel()
+		defer m.offer("modest", 50, 10*time.Second)()
+		m.offer("busy", 1000, time.Second)()
+		took := m.offer("busy", 6000, 9*time.Second)()
+		p95, longest := took[len(took)*95/100], took[len(took)-1]
+		t.Logf("p95 %v, longest %v", p95, longest)
+		if p95 > 25*time.Millisecond || longest > 250*time.Millisecond {
+			t.Errorf("p95 is %v, and the longest write took %v", p95, longest)
+		}
+	})
+}
+
+// Promises: access-16.
+func TestALoadThatTheClusterCannotCarryIsHeldBackUntilItCan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length = 8 * time.Second
+		m := newCrowdedModel()
+		modest, tooMuch := m.offer("modest", 50, length), m.offer("busy", 15_000, length)
+		time.Sleep(length)
+		recovering := m.offer("busy", 6000, 5*time.Second)
+		time.Sleep(5 * time.Second)
+		after := m.offer("busy", 6000, time.Second)()
+		tooMuch()
+		recovering()
+
+		beside := modest()
+		if median := beside[len(beside)/2]; median > 5*m.commit {
+			t.Errorf("another user's median write took %v", median)
+		}
+		if longest := after[len(after)-1]; longest > 25*time.Millisecond {
+			t.Errorf("5 s after the overload, a write took %v", longest)
+		}
+	})
+}
+
+// Promises: access-16.
+func TestALoadThatTurnsIntoAFloodIsHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newCrowdedModel()
+		modest := m.offer("modest", 50, time.Second)
+		m.offer("noisy", 6000, time.Second)()
+		modest()
+		m.crowding = 0
+		_, median := m.flood(t, 3000, "modest")
+		if besideLoad := 21 * time.Millisecond; median > 3*besideLoad {
+			t.Errorf("another user's median write took %v", median)
+		}
+	})
+}
