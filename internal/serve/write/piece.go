@@ -48,6 +48,17 @@ type piece struct {
 	cost
 	count                  int
 	waitsForJob, beginsJob bool
+	// entryCost is what a small write cost when the piece was priced.
+	entryCost int64
+}
+
+// discount lowers the price of a piece that waits, if small writes have become cheaper. The applier's speed is
+// first measured on lone writes, which are the dearest, and a whole burst is priced before any of it is applied.
+func (p *piece) discount(entryCost int64) {
+	if entryCost < p.entryCost {
+		p.writes = max(p.writes*entryCost/p.entryCost, p.overlay)
+		p.entryCost = entryCost
+	}
 }
 
 // lane is that of all its commands, if it has to wait.
@@ -84,6 +95,7 @@ func costOf(w *write, work, entryCost int64) cost {
 
 // nextPiece returns the first of the writes that cost at most MaxBatchCost together, or one that is to begin a job.
 func nextPiece(writes []write, workOf func(state.Command) int64, entryCost int64) (p piece) {
+	p.entryCost = entryCost
 	for i := range writes {
 		w := &writes[i]
 		work := workOf(w.command)

@@ -17,6 +17,8 @@ type window struct {
 	// can write so many bytes more without waiting for the flusher.
 	inJob func() bool
 	fits  func(bytes int64) bool
+	// entryCost returns what a small write costs just now.
+	entryCost func() int64
 	// slowness is how many more windowBytes renewals get. Those that wait for slow disks are no work for the applier.
 	slowness atomic.Int64
 
@@ -31,7 +33,7 @@ type window struct {
 }
 
 type waiter struct {
-	piece
+	*piece
 	since   time.Time
 	arrival uint64
 	place   int // in its queue
@@ -78,7 +80,8 @@ func (w *window) tryEnter(p piece) bool {
 }
 
 // enter waits for room behind all that have waited since an earlier time. It reports false if ctx ends first.
-func (w *window) enter(ctx context.Context, p piece, since time.Time) bool {
+// The piece may become cheaper meanwhile.
+func (w *window) enter(ctx context.Context, p *piece, since time.Time) bool {
 	mine, line := &waiter{piece: p, since: since, entered: make(chan struct{})}, &w.waiting[p.lane()]
 	w.change(func() {
 		w.arrivals++
@@ -122,12 +125,13 @@ func (w *window) change(do func()) {
 	do()
 	var short cost // of those that found no room, whom no later one may pass
 	for next := w.oldest(short); next != nil; next = w.oldest(short) {
+		next.discount(w.entryCost())
 		if !w.hasRoom(next.cost) {
 			short = short.plus(next.cost)
 			continue
 		}
 		heap.Pop(&w.waiting[next.lane()])
-		w.take(next.piece)
+		w.take(*next.piece)
 		close(next.entered)
 	}
 	if short.writes > 0 && !w.polling {
@@ -139,7 +143,7 @@ func (w *window) change(do func()) {
 // oldest returns the first waiter that neither waits for a job nor competes for what is short, or nil.
 func (w *window) oldest(short cost) (found *waiter) {
 	for _, q := range w.waiting {
-		if len(q) > 0 && !w.shutTo(q[0].piece) && !q[0].competesWith(short) && (found == nil || q[0].before(found)) {
+		if len(q) > 0 && !w.shutTo(*q[0].piece) && !q[0].competesWith(short) && (found == nil || q[0].before(found)) {
 			found = q[0]
 		}
 	}

@@ -105,7 +105,7 @@ func TestAnExpiryPassesWritesThatWaitForRoom(t *testing.T) {
 		p := unshown((&hop{propose: succeed}).path(t))
 		all := piece{cost: cost{writes: windowBytes}}
 		p.window.tryEnter(all)
-		go p.window.enter(t.Context(), all, time.Now()) // and never leaves
+		go p.window.enter(t.Context(), &all, time.Now()) // and never leaves
 		time.Sleep(time.Second)
 		time.AfterFunc(time.Millisecond, func() { p.window.leave(all) })
 		storetest.Must(t, p.Propose(t.Context(), state.Expire([]state.LeaseStamp{{ID: 1}})))
@@ -114,20 +114,24 @@ func TestAnExpiryPassesWritesThatWaitForRoom(t *testing.T) {
 
 // Five replicas that each pass on a batch every millisecond pile up 50,000 in ten seconds.
 func BenchmarkKeepAlivePassesWritesBehindAJob(b *testing.B) {
-	w := window{inJob: func() bool { return true }, fits: func(int64) bool { return true }}
+	w := window{
+		inJob:     func() bool { return true },
+		fits:      func(int64) bool { return true },
+		entryCost: func() int64 { return windowOverhead },
+	}
 	var started sync.WaitGroup
 	for range 50_000 {
 		started.Add(1)
 		go func() {
 			started.Done()
-			w.enter(b.Context(), piece{cost: cost{writes: windowOverhead}, waitsForJob: true}, time.Now())
+			w.enter(b.Context(), &piece{cost: cost{writes: windowOverhead}, waitsForJob: true}, time.Now())
 		}()
 		started.Wait()
 		w.review()
 	}
 	keepAlive := piece{cost: cost{renewals: windowOverhead}}
 	for b.Loop() {
-		w.enter(b.Context(), keepAlive, time.Now())
+		w.enter(b.Context(), &keepAlive, time.Now())
 		w.leave(keepAlive)
 	}
 }
@@ -171,6 +175,31 @@ func TestTheWindowHoldsTheSameTimeOfSmallWritesAtAnySpeed(t *testing.T) {
 			storetest.Equal(t, fmt.Sprintf("the work in a full window, at %v an entry", entry), held.Round(time.Millisecond), commit+standingTime)
 		}
 	}
+}
+
+func TestWritesThatWaitBecomeCheaperWithTheApplier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, entry := (&hop{}).path(t), time.Millisecond
+		p.opts.Speed = func() (_, _ time.Duration) { return entry, 0 }
+		put := []write{{command: storetest.Put(1), size: 300, lane: ordinary}}
+		var entered atomic.Int64
+		const burst = 3 * windowBytes / mostEntryCost
+		for range burst {
+			next := nextPiece(put, new(file).Work, p.entryCost())
+			go func() {
+				if p.window.enter(t.Context(), &next, time.Now()) {
+					entered.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		storetest.Equal(t, "writes in the window", entered.Load(), burst/3)
+
+		entry = 4 * time.Microsecond
+		p.window.leave(piece{cost: cost{writes: windowBytes}})
+		synctest.Wait()
+		storetest.Equal(t, "writes that have entered", entered.Load(), burst)
+	})
 }
 
 // Promises: lease-4.
