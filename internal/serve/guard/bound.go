@@ -16,6 +16,7 @@ const leastUnits = 8
 // Their probes differ in length, so each goes by its quickest write, which is from the time that they had in common.
 type bound struct {
 	units   int
+	setAt   time.Time
 	base    time.Duration // what a write takes without the flood
 	probing bool
 	// quickest is the least that a write has taken in this probe, or zero.
@@ -41,7 +42,7 @@ func newBound(underWay int, now time.Time) *bound {
 	if underWay >= torrentUnits {
 		units = torrentUnits
 	}
-	return &bound{units: units, probing: true, boundAt: now, round: round{began: now}}
+	return &bound{units: units, setAt: now, probing: true, boundAt: now, round: round{began: now}}
 }
 
 func (b *bound) admits(units int) bool {
@@ -97,3 +98,11 @@ func (b *bound) adjust(took time.Duration, now time.Time) {
 }
 
 func (b *bound) target() time.Duration { return max(slowdown*b.base, b.base+leastDelay) }
+
+// blames reports whether writes that took so long may have been slow because of the flood.
+func (b *bound) blames(took time.Duration) bool {
+	if b.base == 0 {
+		return time.Since(b.setAt) < hearingTime
+	}
+	return took > (slowdown+1)*b.base
+}

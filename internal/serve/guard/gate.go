@@ -97,11 +97,15 @@ type gate struct {
 	mu      sync.Mutex
 	users   map[string]*share
 	spare   []*share
-	loads   map[string]*load // by user, whether or not it has a share
 	waiting int
 	company company
 	flood   floodWatch
 	bound   *bound // nil while there is none
+
+	loads map[string]*load // by user, whether or not it has a share
+	// heap is the units that wait, and heapedAt when they last were a torrent.
+	heap     int
+	heapedAt time.Time
 }
 
 func (g *gate) meet(seen state.Writers) {
@@ -132,6 +136,8 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 	s := g.shareOf(user)
 	if g.bound == nil && s.units >= floodUnits && !s.load.covers(s.units) {
 		g.suspect(s, c)
+	} else if g.bound != nil && g.flood.pardons(s.units+s.waiting.units, g.bound) {
+		g.bound = nil
 	}
 	if s.waiting.length > 0 {
 		now := time.Now()
@@ -149,6 +155,7 @@ func (g *gate) enter(t *Ticket, user string, c state.Credential, bytes int, w Wa
 		t.since = time.Now()
 		s.waiting.push(t)
 		g.waiting++
+		g.heap += t.units
 	}
 	g.mu.Unlock()
 	if passes {
@@ -177,7 +184,7 @@ func (g *gate) suspect(s *share, c state.Credential) {
 	switch now := time.Now(); {
 	case !g.flood.floods(s.units, now):
 	case g.company.present(now):
-		g.bound = newBound(s.units, now)
+		g.bound, g.flood.peak = newBound(s.units, now), max(g.flood.peak, s.units)
 	default:
 		g.company.listen(s.user, c, now)
 	}
@@ -189,7 +196,7 @@ func (g *gate) hasRoom(s *share, t *Ticket) bool {
 
 func (g *gate) pass(s *share, t *Ticket) {
 	t.ahead, s.units = s.units, s.units+t.units
-	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits {
+	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits || g.flood.samples() {
 		t.since = time.Now()
 	}
 }
@@ -205,7 +212,9 @@ func (g *gate) leave(t *Ticket) {
 	t.share, s.units = nil, s.units-t.units
 	s.stretch.ended += t.units
 	if g.bound == nil && t.ahead >= floodUnits {
-		g.flood.observe(t.since, time.Now())
+		g.flood.observe(t.since, time.Now(), t.ahead)
+	} else if g.bound == nil && !t.since.IsZero() {
+		g.flood.noteUsual(time.Since(t.since))
 	}
 	if g.bound != nil || s.waiting.length > 0 {
 		now := time.Now()
@@ -232,10 +241,13 @@ func (g *gate) release(s *share, now time.Time) (passed, refused ticketQueue) {
 			g.pass(s, next)
 			passed.push(s.waiting.pop())
 		} else {
-			return passed, refused
+			break
 		}
 	}
-	s.stretch = stretch{}
+	g.heap -= passed.units + refused.units
+	if s.waiting.length == 0 {
+		s.stretch = stretch{}
+	}
 	return passed, refused
 }
 

@@ -1,9 +1,9 @@
 package guard
 
-// A flood sends as fast as it is answered, so it has as many writes outstanding when it is held back. A load comes at
-// its own rate, and piles up for as long as it is held back, until its writes are refused. So a user whose writes pile
-// up gets a credit, which lets twice its usual number pass the bound. The credit doubles while they still pile up,
-// and is lost if the largest does not help: the cluster then cannot carry the load.
+// A load that has made writes slow gets no pardon (see flood.go), and would pile up until its writes are refused.
+// Nothing tells it from a flood but that a flood's pile stops growing. So once the waiting writes of all users are a
+// heap of torrentUnits, each user whose pile grows gets a credit, which lets twice its usual number pass the bound.
+// The credit doubles while the pile still grows. It is lost if the largest does not help, which is an overload.
 // See journal/decisions/load/a-load-is-no-flood.md.
 
 import (
@@ -40,13 +40,15 @@ func (s *stretch) rate(units int, now time.Time) float64 {
 }
 
 // piledUp reports whether the user's outstanding writes have grown by most of those that were waiting.
-// A flood's cannot, since nearly all of them were among those.
 func (s *stretch) piledUp(now time.Time) bool {
 	return s.arrived-s.ended > s.waiting*3/4+leastUnits && now.Sub(s.began) >= settleTime/2
 }
 
 // review judges a user who has writes waiting.
 func (g *gate) review(s *share, now time.Time) {
+	if g.heap >= torrentUnits {
+		g.heapedAt = now
+	}
 	past := s.stretch
 	next := stretch{began: now, waiting: s.waiting.units}
 	if past.began.IsZero() {
@@ -60,7 +62,10 @@ func (g *gate) review(s *share, now time.Time) {
 	if s.load != nil && now.Before(s.load.expires) {
 		known = *s.load
 	}
-	if !past.piledUp(now) || past.ended < known.credit { // in a stall, any credit is too small
+	if now.Sub(g.heapedAt) > creditTime || !past.piledUp(now) {
+		return
+	}
+	if past.ended < known.credit { // in a stall, any credit is too small
 		return
 	}
 	rate := past.rate(past.arrived, now)

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -41,15 +42,50 @@ func newCrowdedModel() *model {
 }
 
 func TestALoadThatSlowsWritesIsHeldBackOnlyOnce(t *testing.T) {
+	const rate, length = 6000, 9 * time.Second
+	for _, users := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newCrowdedModel()
+			defer m.offer("modest", 50, time.Second+length)()
+			m.offer("early", 1000, time.Second)()
+			var loads []func() []time.Duration
+			for user := range users {
+				loads = append(loads, m.offer(fmt.Sprint("busy-", user), rate/users, length))
+			}
+			for _, await := range loads {
+				took := await()
+				p75, longest := took[len(took)*3/4], took[len(took)-1]
+				t.Logf("one of %d users: p75 %v, longest %v", users, p75, longest)
+				if p75 > 25*time.Millisecond || longest > 500*time.Millisecond {
+					t.Fail()
+				}
+			}
+		})
+	}
+}
+
+// A flood whose client is the limit comes at an even rate, until all of its writes are outstanding.
+//
+// Promises: access-16.
+func TestAFloodFromASlowClientIsNoLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const writers, length = 1500, 4 * time.Second
 		m := newCrowdedModel()
-		defer m.offer("modest", 50, 10*time.Second)()
-		m.offer("busy", 1000, time.Second)()
-		took := m.offer("busy", 6000, 9*time.Second)()
-		p95, longest := took[len(took)*95/100], took[len(took)-1]
-		t.Logf("p95 %v, longest %v", p95, longest)
-		if p95 > 25*time.Millisecond || longest > 250*time.Millisecond {
-			t.Errorf("p95 is %v, and the longest write took %v", p95, longest)
+		m.offer("early", 1000, time.Second)()
+		modest := m.offer("modest", 50, length)
+		var flood sync.WaitGroup
+		outstanding := make(chan struct{}, writers)
+		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second / 6000) {
+			outstanding <- struct{}{}
+			flood.Go(func() {
+				_ = m.write(m.gates[0], "noisy") // it may be refused
+				<-outstanding
+			})
+		}
+		flood.Wait()
+		beside := modest()
+		if median := beside[len(beside)/2]; median > 4*m.commit {
+			t.Errorf("another user's median write took %v", median)
 		}
 	})
 }
@@ -81,8 +117,9 @@ func TestALoadThatTheClusterCannotCarryIsHeldBackUntilItCan(t *testing.T) {
 func TestALoadThatTurnsIntoAFloodIsHeldBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newCrowdedModel()
-		modest := m.offer("modest", 50, time.Second)
-		m.offer("noisy", 6000, time.Second)()
+		modest := m.offer("modest", 50, 3*time.Second)
+		m.offer("noisy", 1000, time.Second)()
+		m.offer("noisy", 6000, 2*time.Second)()
 		modest()
 		m.crowding = 0
 		_, median := m.flood(t, 3000, "modest")

@@ -12,6 +12,8 @@ const (
 	basesPerProbe = 32
 	// A probe gives the other replicas drainTime or more to finish their writes, and then measures for at least drainTime.
 	drainTime = 12 * time.Millisecond
+	// hearingTime is enough for the first probe, unless any write is slow.
+	hearingTime = 120 * time.Millisecond
 	// A bound that has kept nobody waiting for idleTime is lifted.
 	idleTime = time.Second
 )
@@ -22,14 +24,16 @@ const (
 	floodUnits = 64
 	floodTime  = 200 * time.Millisecond
 	slowWrite  = 10 * time.Millisecond
+	// pardonTime, or that of basesPerProbe writes in a row, follows a bound that proved to hold back no flood.
+	pardonTime = time.Second
 )
 
 // For load.go.
 const (
-	// settleTime after a flood has begun to be held back, all of its writes have left their sockets.
+	// A pile is first measured once its oldest write has waited for settleTime.
 	settleTime = 50 * time.Millisecond
-	// A credit lasts for creditTime. Earning the next delays a tenth of a second of the user's writes.
-	creditTime = time.Minute
+	// creditTime is how long a credit lasts, and how long after a heap more are given. The next heap delays 2,048 writes.
+	creditTime = 5 * time.Minute
 	// overloadTime is how long the gate remembers the rate that the cluster could carry.
 	overloadTime = 10 * time.Second
 )

@@ -1,6 +1,6 @@
 # A load is no flood
 
-**Status:** current. It replaces the pardon of [containing a client](containing-a-client.md#a-load-is-no-flood).
+**Status:** current. It adds to the pardon of [containing a client](containing-a-client.md#a-load-is-no-flood).
 
 ## The problem
 
@@ -24,16 +24,26 @@ It also never recovered from an overload.
 | Pardon every pile, for a second | [Tried before](containing-a-client.md#a-load-is-no-flood): a flood's writes leave their sockets once it is held back, which looks like a pile |
 | Seek the bound at which the rate begins to fall | It needs no judgement of users, but cannot probe. Not built |
 | A credit of twice the pile | In the model, a user whose load turned into a flood took others' writes to 140 ms |
-| **A credit of twice the user's usual writes under way, once its pile has grown twice over** | Chosen |
+| A smaller credit in place of the pardon, as soon as a pile has grown from 50 ms of writes to 90 | The model's load waited 125 ms at most. But beside a real flood of 3,000 puts, another user's median was 29 to 67 ms in four runs, against 5.6 and 7.2 before |
+| **That credit beside the pardon, and only once 2,048 writes are waiting** | Chosen |
 
-The pile is first measured 50 ms into the wait, when a flood's writes have all arrived. Only a load can add three quarters as much again.
-The credit is one user's and lasts a minute. It doubles if the pile grows under it, and is lost if 2,048 does not help twice in a row.
+A trace of that flood showed why the quick test failed. Its client was the limit, so its writes came at an even 7,000 a second for each replica until all 1,000 were outstanding. For those 150 ms it *was* a load.
+Only the end of a pile's growth tells the two apart, so the test must let a pile grow larger than a likely flood. Floods of under 2,048 writes at a replica are now treated just as before, unless a load has heaped up there in the last five minutes.
+
+The credit is one user's: twice its usual writes under way. It doubles if the pile grows under it, and is lost if 2,048 does not help twice in a row.
 
 | In the model | Before | After |
 |---|---|---|
-| A load at 60% of the capacity: p95; longest | Refused | 21; 125 ms |
+| A load of 6,000 a second, at 60% of the capacity | Over 5% refused | p75 21 ms, longest 387 |
 | The same, 5 s after an overload | Refused | Under 25 ms |
-| Another user's median beside a flood of 3,000, with commits of 2, 20 and 80 ms | Within its test's limits | 4.9, 41 and 162 ms |
-| The same, where the flood follows a load that took 21 ms | Within 14 ms | 55 ms, for up to a minute |
+| Another user's median beside a flood that follows such a load | Under 14 ms | Under 63 ms, which is three times the load's, for up to five minutes |
 
-The last row is the price. An open overload also passes for about a second in every ten, with up to 2,048 writes under way.
+The last row is the price. An open overload also passes for a second or two in every ten, with up to 2,048 writes under way.
+
+## What is left
+
+A load still waits once for as long as 2,048 of its writes take to come: 186 ms in a wave of 250,000 machines, and longer at lower rates.
+
+## Wrong guesses
+
+- **That a flood's writes all arrive within 50 ms once it is held back.** The model's do, having no client. It now has a slow one too.
