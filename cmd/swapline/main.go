@@ -26,6 +26,7 @@ type commandLine struct {
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Top      topCommand      `cmd:"" help:"Show the busiest users, addresses and prefixes."`
+	Access   accessCommand   `cmd:"" help:"Give roles to names by pattern, prefixes by name, and shut names out."`
 	Quota    quotaCommand    `cmd:"" help:"Limit what a prefix or a user may hold."`
 	Rate     rateCommand     `cmd:"" help:"Limit the requests a second of a user, or under a prefix."`
 	Leases   leasesCommand   `cmd:"" help:"Keep leases from expiring for a while."`

@@ -18,6 +18,7 @@ import (
 	"github.com/swapline/swapline/internal/activity"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/identity"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -27,12 +28,15 @@ import (
 type observer struct {
 	log            *activity.Log
 	clientCertAuth bool
+	outsiders      identity.Namer
 	pin            func() *backend.View
 }
 
 // userOf returns the name that a call goes by, without checking its token.
 func (w observer) userOf(call *rpc.Stream) string {
-	switch {
+	switch outsider, isOutsider := w.outsiders.Known(call, tokenOf(call)); {
+	case isOutsider:
+		return auth.CallerOf(outsider, true)
 	case tokenOf(call) != "":
 		return auth.ClaimedName(tokenOf(call))
 	case w.clientCertAuth:

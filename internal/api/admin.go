@@ -21,6 +21,8 @@ func (s adminService) register(registrar *rpc.Server) {
 		admin.ListEndpoints.Handle(s.listEndpoints),
 		admin.ChangeQuota.Handle(s.changeQuota),
 		admin.ListQuotas.Handle(s.listQuotas),
+		admin.ChangeRule.Handle(s.changeRule),
+		admin.ListRules.Handle(s.listRules),
 		admin.HoldLeases.Handle(s.holdLeases),
 		admin.ReleaseLeases.Handle(s.releaseLeases),
 		admin.HandleExtendedTxn(s.extendedTxn),

@@ -54,6 +54,7 @@ import (
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/guard"
+	"github.com/swapline/swapline/internal/serve/identity"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/serve/token"
 	writepath "github.com/swapline/swapline/internal/serve/write"
@@ -77,6 +78,8 @@ type Options struct {
 	Listeners []rpc.Listener
 	// ClientCertAuth takes the common name of a verified certificate as a user name.
 	ClientCertAuth bool
+	// Outsiders names callers by their URIs and JWTs.
+	Outsiders identity.Namer
 	// TokenTTL is how long a token from Authenticate may be idle; zero means DefaultTokenTTL.
 	TokenTTL time.Duration
 	// Limits bind this replica's clients; zero means [state.DefaultLimits].
@@ -104,7 +107,8 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: pages, Check: s.check, Observer: s.observer.ended, MaxRequest: s.limits.RequestBytes + messageSlack,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, NotTaken: writepath.ErrGivenBack, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
-		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
+		LongTokens: opts.Outsiders.JWTs != nil,
+		Burst:      s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err
@@ -131,6 +135,7 @@ func Serve(ctx context.Context, opts Options) error {
 		group.Go(func() error { return front.Serve(listener) })
 	}
 	group.Go(func() error { s.tokens.Run(ctx); return nil })
+	group.Go(func() error { s.outsiders.Run(ctx); return nil })
 	group.Go(func() error { drains.run(ctx); return nil })
 	if !opts.KeepWatches {
 		group.Go(func() error { s.balanceWatches(ctx, opts.Metrics); return nil })
@@ -175,6 +180,7 @@ type server struct {
 	tokenTTL       time.Duration
 	limits         state.Limits
 	clientCertAuth bool
+	outsiders      identity.Namer
 	streams        *streams
 	breakers       clients.Breakers
 	withdrawals    *withdrawals
@@ -192,9 +198,10 @@ func newServer(opts Options) *server {
 		tokenTTL:       opts.TokenTTL,
 		limits:         cmp.Or(opts.Limits, state.DefaultLimits),
 		clientCertAuth: opts.ClientCertAuth,
-		streams:        newStreams(opts.Replica),
+		streams:        newStreams(opts.Replica, opts.Outsiders),
+		outsiders:      opts.Outsiders,
 		log:            opts.Logger,
-		observer:       observer{activity.NewLog(opts.Logger), opts.ClientCertAuth, opts.Replica.PinLocal},
+		observer:       observer{activity.NewLog(opts.Logger), opts.ClientCertAuth, opts.Outsiders, opts.Replica.PinLocal},
 	}
 	s.withdrawals = newWithdrawals(s)
 	s.tokens.KeepHeld(s.streams.watchTokens)

@@ -17,11 +17,18 @@ func (w observer) callerOf(call rpc.Call, succeeded bool) slog.Attr {
 	switch {
 	case call.Method == pb.Auth_Authenticate_FullMethodName:
 		return slog.Any("by", loginName{w, string(activity.LoginName(call.Head))})
-	case succeeded || call.Stream == nil || tokenOf(call.Stream) == "":
+	case succeeded || call.Stream == nil || !w.hasOwnToken(call.Stream):
 		return activity.Clipped("by", w.userOf(call.Stream))
 	}
 	presented := auth.Present(tokenOf(call.Stream), "")
 	return slog.Any("", bearer{w, presented, activity.Clipped("claimed", w.userOf(call.Stream))})
+}
+
+// hasOwnToken reports whether a call's name is one that only the file can confirm.
+func (w observer) hasOwnToken(call *rpc.Stream) bool {
+	token := tokenOf(call)
+	_, isOutsider := w.outsiders.Known(call, token)
+	return token != "" && !isOutsider
 }
 
 // A loginName is shown only if it is a user's. People type their passwords there by mistake.
@@ -57,7 +64,7 @@ func (b bearer) LogValue() slog.Value {
 
 // provenUser returns the user that a call's token is signed for, or that its certificate names. It never waits for the disk.
 func (w observer) provenUser(call *rpc.Stream) string {
-	if tokenOf(call) == "" {
+	if !w.hasOwnToken(call) {
 		return w.userOf(call)
 	}
 	view := w.pin()

@@ -22,6 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // A door is one method's row at one server. Each call points to its door, so none needs a look-up.
@@ -181,6 +182,10 @@ func (d *door) authorize(call *rpc.Stream) error {
 		err = s.reads.MayObserve(call.Context(), s.credentialOf(call))
 	case root, rootForCommand:
 		err = s.reads.MayAdminister(call.Context(), s.credentialOf(call))
+	case backups:
+		err = s.reads.May(call.Context(), s.credentialOf(call), auth.Backup)
+	case monitors:
+		err = s.reads.May(call.Context(), s.credentialOf(call), auth.Monitor)
 	case rootForMembers:
 		err = s.reads.MayChangeMembers(call.Context(), s.credentialOf(call))
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/identity"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
@@ -24,13 +25,22 @@ func (s *server) credential(ctx context.Context) state.Credential {
 
 // credentialOf counts as a use of the call's token. A stream asks again for each request that it authorises.
 func (s *server) credentialOf(call *rpc.Stream) state.Credential {
+	token := tokenOf(call)
+	if c, isOutsider := s.outsiders.Credential(call, token); isOutsider {
+		return c
+	}
 	var name string
 	if s.clientCertAuth {
 		name = commonName(call)
 	}
-	c := auth.Present(tokenOf(call), name)
+	c := auth.Present(token, name)
 	s.tokens.Use(c)
 	return c
+}
+
+// namesQuickly reports whether credentialOf may be called on a poller.
+func (s *server) namesQuickly(call *rpc.Stream) bool {
+	return s.outsiders.JWTs == nil || s.outsiders.Ready(call, tokenOf(call))
 }
 
 func tokenOf(call *rpc.Stream) string {
@@ -63,8 +73,7 @@ func followsLogin(call *rpc.Stream) bool {
 
 func commonName(call *rpc.Stream) string {
 	secure, _ := call.TLS()
-	// A JSON gateway in front of us presents its own certificate for all its callers.
-	if len(secure.VerifiedChains) == 0 || call.Metadata("grpcgateway-accept") != "" {
+	if len(secure.VerifiedChains) == 0 || identity.ThroughGateway(call) {
 		return ""
 	}
 	return secure.VerifiedChains[0][0].Subject.CommonName

@@ -8,6 +8,7 @@ import (
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/serve/token"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/quota"
 )
 
@@ -89,7 +90,7 @@ func (s *server) methods() map[string]row {
 		"Maintenance/Status":     {anyUser, noRate, anyState, resent, unlogged, nil},
 		"Maintenance/Hash":       {root, noRate, anyState, resent, unlogged, nil},
 		"Maintenance/HashKV":     {root, noRate, anyState, resent, unlogged, nil},
-		"Maintenance/Snapshot":   {root, noRate, anyState, resent, unlogged, nil},
+		"Maintenance/Snapshot":   {backups, noRate, anyState, resent, unlogged, nil},
 		"Maintenance/Downgrade":  {root, noRate, anyState, resent, unlogged, nil},
 		"Maintenance/Defragment": {root, noRate, anyState, resent, logMaintenance, nil},
 		"Maintenance/MoveLeader": {root, noRate, anyState, resent, logMembers, nil},
@@ -104,15 +105,21 @@ func (s *server) methods() map[string]row {
 		"Admin/RevisionAt": {anyUser, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.RevisionAt, nil),
 		}},
-		"Admin/ListEndpoints": {root, noRate, needsState, resent, unlogged, &extras{
+		"Admin/ListEndpoints": {monitors, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.ListEndpoints, nil),
 		}},
-		"Admin/Top": {root, noRate, needsState, resent, unlogged, &extras{
+		"Admin/Top": {monitors, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.Top, nil), waits: true,
 		}},
 		"Admin/ListQuotas": {byState, noRate, needsState, resent, unlogged, nil},
 		"Admin/ChangeQuota": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
 			precheck: validJSON(admin.ChangeQuota, quota.Change.Validate),
+		}},
+		"Admin/ChangeRule": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
+			precheck: validJSON(admin.ChangeRule, auth.RuleChange.Validate),
+		}},
+		"Admin/ListRules": {root, noRate, needsState, resent, unlogged, &extras{
+			precheck: validJSON(admin.ListRules, nil),
 		}},
 		"Admin/HoldLeases": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
 			precheck: validJSON(admin.HoldLeases, checkHold),

@@ -25,6 +25,9 @@ type keyRead struct {
 
 // quickRead takes a Range of one key, or a list as far as its round, without a goroutine.
 func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
+	if !s.namesQuickly(call) {
+		return false
+	}
 	k := &keyRead{server: s, call: call}
 	request := &k.request
 	if state.DecodeRange(bytes.Clone(encoded), request) != nil || s.limits.Validate(request) != nil || isHealthCheck(request) ||

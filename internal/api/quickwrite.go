@@ -17,6 +17,9 @@ import (
 // decoded. encode returns nil for any other, an invalid one too, and that goes to the method's usual handler.
 func (s *server) quickWrite(encode func(state.Credential, []byte) state.Command) rpc.InlineHandler {
 	return func(call *rpc.Stream, encoded []byte) bool {
+		if !s.namesQuickly(call) {
+			return false
+		}
 		if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() || !s.limits.AdmitSimple(len(encoded)) {
 			return false
 		}

@@ -37,6 +37,9 @@ const (
 	anyUser
 	// root needs the root role.
 	root
+	// backups and monitors need a role with that power, or the root role.
+	backups
+	monitors
 	// rootForCommand is root, for a call that goes on to commit a command. If the check times out, the
 	// refusal says that nothing was done. A time-out would leave the caller in doubt.
 	rootForCommand

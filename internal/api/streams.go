@@ -16,13 +16,15 @@ import (
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/identity"
 	"github.com/swapline/swapline/internal/serve/watch"
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // streams knows every long-lived stream.
 type streams struct {
-	replica *replica.Replica
+	replica   *replica.Replica
+	outsiders identity.Namer
 
 	mu     sync.Mutex
 	open   map[*rpc.Stream]lasting
@@ -45,8 +47,8 @@ var errLeaving = status.Error(codes.Unavailable, "swapline: this replica is stop
 
 func renews(call *rpc.Stream) bool { return call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName }
 
-func newStreams(r *replica.Replica) *streams {
-	return &streams{replica: r, open: map[*rpc.Stream]lasting{}}
+func newStreams(r *replica.Replica, outsiders identity.Namer) *streams {
+	return &streams{replica: r, outsiders: outsiders, open: map[*rpc.Stream]lasting{}}
 }
 
 // serve runs a stream's handler. Ending the stream fails the handler's Recv and Send.
@@ -72,6 +74,7 @@ func (s *streams) park(call *rpc.Stream, step func() error, done func()) error {
 }
 
 func (s *streams) add(call *rpc.Stream) error {
+	s.outsiders.Limit(call, tokenOf(call))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {

@@ -45,7 +45,11 @@ var (
 		"Cluster/MemberList", "Maintenance/Alarm", "Maintenance/Status", "Admin/RevisionAt",
 	}
 	// orders are for those of Swapline's own calls that take no empty one.
-	orders = map[string]string{admin.HoldLeases.Path(): "1000000000", admin.ChangeQuota.Path(): `{"Rate":{"User":"other"}}`}
+	orders = map[string]string{
+		admin.HoldLeases.Path():  "1000000000",
+		admin.ChangeQuota.Path(): `{"Rate":{"User":"other"}}`,
+		admin.ChangeRule.Path():  `{"kind":"blocked","text":"other"}`,
+	}
 )
 
 // A way is a method over gRPC, or through the gateway if it has a route.

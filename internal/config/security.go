@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/swapline/swapline/internal/certs"
+	"github.com/swapline/swapline/internal/serve/identity"
 )
 
 // defaultTokenTTL is what a TTL of zero means, in seconds.
@@ -20,9 +21,14 @@ type Security struct {
 	KeyFile                   string   `placeholder:"FILE" help:"Its key."`
 	TrustedCAFile             string   `name:"trusted-ca-file" placeholder:"FILE" help:"Require clients to show a certificate from one of these authorities."`
 	ClientCertAuth            bool     `help:"Also take the common name in a client's certificate as its user name."`
+	ClientCertURIAuth         bool     `name:"client-cert-uri-auth" help:"Name a client whose certificate has a URI by that."`
 	ClientCRLFile             string   `name:"client-crl-file" placeholder:"FILE" help:"Client certificates that have been revoked."`
 	ClientCertAllowedHostname []string `placeholder:"HOST" help:"Admit only clients whose certificate is valid for one of these hosts."`
 	AuthTokenTTL              uint32   `name:"auth-token-ttl" default:"3600" help:"Seconds for which a token may be idle."`
+
+	JWTKeysFile string `name:"jwt-keys-file" placeholder:"FILE" help:"Accept JWTs signed by these public keys."`
+	JWTIssuer   string `name:"jwt-issuer" placeholder:"ISS" help:"The issuer that they must name."`
+	JWTAudience string `name:"jwt-audience" placeholder:"AUD" help:"The audience that they must be for."`
 
 	PeerCertFile            string   `placeholder:"FILE" help:"Certificate to show other replicas."`
 	PeerKeyFile             string   `placeholder:"FILE" help:"Its key."`
@@ -57,8 +63,13 @@ func (s *Security) checkTLS(m *Member) error {
 	need(s.CertFile+s.KeyFile != "", "--cert-file or --key-file", clientTLS, clientURL)
 	need(clientCA, "--trusted-ca-file", clientTLS, clientURL)
 	need(s.ClientCertAuth, "--client-cert-auth", clientCA, "--trusted-ca-file")
+	need(s.ClientCertURIAuth, "--client-cert-uri-auth", clientCA, "--trusted-ca-file")
 	need(s.ClientCRLFile != "", "--client-crl-file", clientCA, "--trusted-ca-file")
 	need(len(s.ClientCertAllowedHostname) > 0, "--client-cert-allowed-hostname", clientCA, "--trusted-ca-file")
+
+	jwtNames := s.JWTIssuer != "" && s.JWTAudience != ""
+	need(s.JWTKeysFile != "", "--jwt-keys-file", jwtNames, "--jwt-issuer and --jwt-audience")
+	need(s.JWTIssuer+s.JWTAudience != "", "--jwt-issuer or --jwt-audience", s.JWTKeysFile != "", "--jwt-keys-file")
 
 	need(peerTLS, "an https peer URL", s.PeerCertFile != "" && s.PeerKeyFile != "", "--peer-cert-file and --peer-key-file")
 	need(s.PeerCertFile+s.PeerKeyFile != "", "--peer-cert-file or --peer-key-file", peerTLS, peerURL)
@@ -130,6 +141,8 @@ func (s *Security) cipherSuites() (ids []uint16, insecure []string, err error) {
 type Certificates struct {
 	Client, Peer *certs.Store
 	Boundary     *certs.Boundary
+	// Outsiders has the keys for JWTs.
+	Outsiders identity.Namer
 }
 
 // OpenCertificates loads the files that valid settings name.
@@ -162,6 +175,14 @@ func (s *Security) OpenCertificates(logger *slog.Logger) (c Certificates, err er
 		Peers: true,
 	}); err != nil {
 		return c, fmt.Errorf("peer TLS (--peer-cert-file and its companions): %w", err)
+	}
+	c.Outsiders.URIs = s.ClientCertURIAuth
+	if s.JWTKeysFile != "" {
+		issuer := identity.Issuer{Name: s.JWTIssuer, Audience: s.JWTAudience, KeysFile: s.JWTKeysFile}
+		c.Outsiders.JWTs, err = identity.NewVerifier(issuer, logger)
+		if err != nil {
+			return c, fmt.Errorf("--jwt-keys-file: %w", err)
+		}
 	}
 	c.Boundary = certs.Separate(c.Peer, c.Client)
 	if issuer, found := c.Peer.UnlistedIssuer(); found {

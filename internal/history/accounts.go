@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // describeAccounts fills in what a command did to users or rights, in the words of etcdctl.
@@ -13,6 +14,10 @@ import (
 func (c *Change) describeAccounts(command state.Command) {
 	c.Action = "change accounts"
 	if _, cause := command.Origin(); command == nil || cause != "" {
+		return
+	}
+	if change, isRule := command.RuleChange(); isRule {
+		c.describeRule(change)
 		return
 	}
 	_, request, _ := command.Decode() // it has been applied
@@ -41,4 +46,20 @@ func (c *Change) describeAccounts(command state.Command) {
 	case *pb.AuthRoleRevokePermissionRequest:
 		c.Action, c.Role, c.Key, c.End = "role revoke-permission", r.Role, r.Key, r.RangeEnd
 	}
+}
+
+// ruleVerbs are those of `swapline access`, to set and to remove each kind of rule.
+var ruleVerbs = map[auth.RuleKind]struct{ set, remove string }{
+	auth.Names:     {"bind", "unbind"},
+	auth.OwnPrefix: {"grant", "revoke"},
+	auth.Empowered: {"allow", "disallow"},
+	auth.Blocked:   {"block", "unblock"},
+}
+
+func (c *Change) describeRule(change auth.RuleChange) {
+	c.Action = "access " + ruleVerbs[change.Kind].set
+	if change.Remove {
+		c.Action = "access " + ruleVerbs[change.Kind].remove
+	}
+	c.Role, c.Permission, c.Rule = change.Role, change.Permission, change.Text
 }

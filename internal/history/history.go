@@ -38,6 +38,7 @@ type Change struct {
 	User       string `json:"user,omitempty"`
 	Role       string `json:"role,omitempty"`
 	Permission string `json:"permission,omitempty"`
+	Rule       string `json:"rule,omitempty"`
 	End        Text   `json:"end,omitzero"`
 }
 

@@ -65,7 +65,7 @@ func (c *Change) who() string {
 }
 
 func (c *Change) details() (text string) {
-	for _, word := range []Text{Text(c.User), Text(c.Role), Text(c.Permission), c.Key, c.End} {
+	for _, word := range []Text{Text(c.User), Text(c.Role), Text(c.Permission), Text(c.Rule), c.Key, c.End} {
 		if len(word) > 0 {
 			text += " " + admin.Printable(word)
 		}

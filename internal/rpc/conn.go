@@ -103,10 +103,18 @@ func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 		flushDue: true,
 		headers:  headerTable{limit: defaultTableSize},
 	}
-	c.writeFrame(http2.FrameSettings, 0, 0, ourSettings)
+	c.writeFrame(http2.FrameSettings, 0, 0, s.settings())
 	c.writeWindowUpdate(0, connWindow-defaultWindow)
 	s.open.Add(1)
 	return c
+}
+
+func (s *Server) settings() []byte {
+	const tableSizeBytes = 6 // it is the first
+	if s.opts.LongTokens {
+		return ourSettings[tableSizeBytes:]
+	}
+	return ourSettings
 }
 
 var ourSettings = func() (payload []byte) {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -153,7 +154,12 @@ type metadataSet struct {
 
 	once sync.Once
 	ctx  context.Context
+	memo atomic.Value
 }
+
+// Memo keeps who the caller is, for the next calls of this connection that have the same metadata.
+// No other connection may ever share it, since the name can come from the certificate.
+func (o *origin) Memo() *atomic.Value { return &o.metadata.memo }
 
 // metadataFor returns the set for these fields, or nil if they are malformed.
 func (c *conn) metadataFor(fields []hpack.HeaderField) *metadataSet {

@@ -304,7 +304,7 @@ func (c *conn) onReset(f *http2.RSTStreamFrame) error {
 
 func (c *conn) onSettings(f *http2.SettingsFrame) error {
 	if f.IsAck() {
-		c.headers.lowered = true
+		c.headers.lowered = !c.server.opts.LongTokens
 		return nil
 	}
 	c.greeted = true

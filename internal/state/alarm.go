@@ -74,7 +74,9 @@ func checkFrozenAccounts(r backend.Reader, k kind) error {
 		*pb.AuthUserAddRequest, *pb.AuthUserDeleteRequest, *pb.AuthUserChangePasswordRequest, *pb.AuthUserGrantRoleRequest, *pb.AuthUserRevokeRoleRequest,
 		*pb.AuthRoleAddRequest, *pb.AuthRoleDeleteRequest, *pb.AuthRoleGrantPermissionRequest, *pb.AuthRoleRevokePermissionRequest:
 	default:
-		return nil
+		if k != kindChangeRule {
+			return nil
+		}
 	}
 	alarms, err := storedAlarms(r)
 	if slices.ContainsFunc(alarms, func(a *pb.AlarmMember) bool { return a.Alarm == pb.AlarmType_CORRUPT }) {

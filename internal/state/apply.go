@@ -227,7 +227,9 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.changeHold(e.body)
 	case kindWithdraw:
 		err = u.withdraw(e)
-	case kindListQuotas:
+	case kindChangeRule:
+		err = u.changeRule(e)
+	case kindListQuotas, kindListRules:
 		err = schema.ErrUnknownRequest
 	case kindRegions:
 		err = u.recordRegions(e.body)

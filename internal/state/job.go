@@ -47,7 +47,7 @@ func (c Command) MayBeJob() bool {
 
 // WaitsForJob reports whether the command could change what a job has read or been allowed.
 func (c Command) WaitsForJob() bool {
-	return c.MayBeJob() || c.Compacts() || c.limitsWrites() || c.kind() == kindWithdraw || c.kind() >= kindAuthEnable && c.kind() <= kindRoleRevokePermission
+	return c.MayBeJob() || c.Compacts() || c.limitsWrites() || c.kind() == kindWithdraw || c.kind().editsAccounts()
 }
 
 // limitsWrites reports whether the command is an alarm or a quota.

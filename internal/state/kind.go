@@ -74,6 +74,9 @@ const (
 	kindPromiseLeases kind = 130
 	kindRetireSecret  kind = 126
 	kindEnrolDisk     kind = 150 // kindEnrol, with the ID of the read replica's disk
+
+	kindChangeRule kind = 180
+	kindListRules  kind = 181
 )
 
 // since returns the cluster version that brought the kind.
@@ -149,6 +152,8 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindChoose:         {},
 	kindWithdraw:       {},
 	kindRetireSecret:   {},
+	kindChangeRule:     {},
+	kindListRules:      {&ruleListRequest{}, &ruleListResponse{}},
 	kindExtendedTxn:    {}, // opened as kindTxn
 }
 

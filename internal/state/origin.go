@@ -32,6 +32,10 @@ func (c Command) Origin() (Credential, Cause) {
 
 // ChangesAccounts reports whether the command may change users, roles or rights.
 func (c Command) ChangesAccounts() bool {
-	k := c.kind()
-	return k >= kindAuthEnable && k <= kindRoleRevokePermission || k == kindMirrorAccounts
+	return c.kind().editsAccounts() || c.kind() == kindMirrorAccounts
+}
+
+// editsAccounts reports whether the kind is an operator's request about users, roles or rights.
+func (k kind) editsAccounts() bool {
+	return k >= kindAuthEnable && k <= kindRoleRevokePermission || k == kindChangeRule
 }

@@ -57,6 +57,8 @@ func authorize(r backend.Reader, p *auth.Principal, req proto.Message) error {
 		return accessLease(r, p, p.Readable, req.ID)
 	case *pb.LeaseLeasesRequest:
 		return readAllLeases(r, p)
+	case *quotaListRequest:
+		return p.May(auth.Monitor)
 	}
 	if mayInspect(p, req) {
 		return nil
@@ -76,6 +78,9 @@ func mayInspect(p *auth.Principal, req proto.Message) bool {
 	case *pb.AuthUserGetRequest:
 		return p.Is(req.Name)
 	case *pb.AuthRoleGetRequest:
+		if power, asked := auth.PowerIn(req.Role); asked {
+			return p.May(power) == nil
+		}
 		return p.Holds(req.Role)
 	}
 	return false

@@ -106,6 +106,8 @@ func (q *query) answer(req proto.Message) (proto.Message, error) {
 		return q.readOnlyTxn(req)
 	case *quotaListRequest:
 		return q.listQuotas()
+	case *ruleListRequest:
+		return q.listRules(req.Value)
 	case *pb.LeaseTimeToLiveRequest:
 		return q.timeToLive(req)
 	case *pb.LeaseKeepAliveRequest:

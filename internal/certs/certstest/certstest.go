@@ -12,6 +12,7 @@ import (
 	"encoding/pem"
 	"math/big"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,13 +29,16 @@ type Pair struct {
 func Authority(t testing.TB, name string) Pair { return Pair{}.Issue(t, name) }
 
 // Issue returns a certificate with this common name, signed by p. Its file also has the intermediates above it.
-func (p Pair) Issue(t testing.TB, name string) Pair {
+func (p Pair) Issue(t testing.TB, name string, uris ...string) Pair {
 	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: name}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour),
 		IsCA: true, BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature | x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	}
+	for _, uri := range uris {
+		template.URIs = append(template.URIs, must(url.Parse(uri)))
 	}
 	var intermediates [][]byte
 	if p.Leaf != nil && !bytes.Equal(p.Leaf.RawIssuer, p.Leaf.RawSubject) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -32,6 +33,12 @@ func (r *Reader) MayObserve(ctx context.Context, c state.Credential) error {
 // MayAdminister authorises what needs the root role.
 func (r *Reader) MayAdminister(ctx context.Context, c state.Credential) error {
 	_, err := r.may(ctx, c, lookAtRoot(), Serializable)
+	return rootDenial(err)
+}
+
+// May authorises what needs a power, which the root role has too.
+func (r *Reader) May(ctx context.Context, c state.Credential, power auth.Power) error {
+	_, err := r.may(ctx, c, &pb.AuthRoleGetRequest{Role: auth.RoleFor(power)}, Serializable)
 	return rootDenial(err)
 }
 

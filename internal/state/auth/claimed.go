@@ -13,9 +13,11 @@ func IsUser(r backend.Reader, name string) (bool, error) {
 }
 
 // CallerOf returns who sent a command that the log has accepted, or "" if that is not known.
-// While authentication is off, nobody checks a token, so only a certificate names a caller then.
+// While authentication is off, nobody checks a session's token, so that names no caller then.
 func CallerOf(c Credential, enabled bool) string {
 	switch {
+	case isOutside(c.Token):
+		return c.Token[len(outsidePrefix):]
 	case c.Token == "" || !enabled:
 		return c.CommonName
 	case isHidden(c.Token):

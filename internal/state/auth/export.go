@@ -14,6 +14,13 @@ func Export(r backend.Reader, visitUser func(*authpb.User) error, visitRole func
 		if err != nil {
 			return false, err
 		}
+		blocked, err := isBlocked(r, string(u.Name))
+		if err != nil {
+			return false, err
+		}
+		if blocked { // no other store has blocks
+			u.Roles = nil
+		}
 		return true, visitUser(u.User)
 	})
 	if err != nil {

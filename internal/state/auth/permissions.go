@@ -29,13 +29,16 @@ func PermissionsOf(r backend.Reader, c Credential) (Permissions, error) {
 	if err != nil {
 		return Permissions{}, err
 	}
-	if c.Token != "" && p.exists {
+	if c.Token != "" && p.exists && !p.outside {
 		c = Credential{CommonName: p.name, seal: p.seal}
 	}
 	return Permissions{Lasting: c, caller: p}, nil
 }
 
 func (a settings) claimantIn(token string) (*Principal, error) {
+	if isOutside(token) {
+		return a.outsider(token)
+	}
 	if strings.HasPrefix(token, sessionPrefix) {
 		_, token = splitSessionToken(token)
 	}

@@ -72,6 +72,9 @@ func (a *edit) deleteRole(name string) error {
 	if err != nil {
 		return err
 	}
+	if err := a.dropRules(name); err != nil {
+		return err
+	}
 	a.batch.Put(schema.MetaBucket, deletedRoleKey, role.Name)
 	a.narrowed(name)
 	a.batch.Delete(schema.RoleBucket, role.Name)

@@ -50,6 +50,9 @@ func (c Credential) IsServer() bool { return c.server }
 // Resembles reports whether two credentials seem to be one user's. It is quick, and checks nothing.
 func (c Credential) Resembles(other Credential) bool {
 	const compared = 16 // of the signature, in which all of a user's tokens end
+	if isOutside(c.Token) {
+		return c.Token == other.Token
+	}
 	return c.CommonName == other.CommonName && c.Token[max(len(c.Token)-compared, 0):] == other.Token[max(len(other.Token)-compared, 0):]
 }
 
@@ -94,6 +97,9 @@ func (a settings) bearer(token string) (*Principal, error) {
 	}
 	if isHidden(token) {
 		return a.hiddenHolder(token)
+	}
+	if isOutside(token) {
+		return a.outsider(token)
 	}
 	if taken, err := a.takesBareClaims(); err != nil {
 		return nil, err

@@ -63,6 +63,8 @@ type Rules struct {
 
 	// SafeSecrets: the file notes that a new secret for tokens has keyed no proof of a password.
 	SafeSecrets bool
+	// OutsideNames: a caller may be named by a URI or a JWT. Before, that was an invalid token.
+	OutsideNames bool
 }
 
 // RulesOf returns the rules by which the entry after r's last applies.
@@ -94,6 +96,7 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		SpareHoldTime:      version >= compat.Fifth,
 		OldEpochs:          version >= compat.Fifth,
 
-		SafeSecrets: version >= compat.Sixth,
+		SafeSecrets:  version >= compat.Sixth,
+		OutsideNames: version >= compat.Sixth,
 	}, nil
 }

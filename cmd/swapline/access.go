@@ -1,0 +1,129 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/state/auth"
+)
+
+// accessCommand manages what etcdctl cannot. Roles themselves are added and deleted with that.
+type accessCommand struct {
+	Bind     bindCommand     `cmd:"" help:"Give a role to all the names that fit a pattern."`
+	Unbind   bindCommand     `cmd:"" help:"Remove a role's pattern."`
+	Grant    grantCommand    `cmd:"" help:"Give each holder of a role a prefix of its own."`
+	Revoke   revokeCommand   `cmd:"" help:"Remove such a prefix."`
+	Allow    allowCommand    `cmd:"" help:"Let a role take backups, or monitor."`
+	Disallow allowCommand    `cmd:"" help:"Take that power away."`
+	Block    blockCommand    `cmd:"" help:"Shut a name out, whatever its roles."`
+	Unblock  blockCommand    `cmd:"" help:"Let it in again."`
+	List     listRuleCommand `cmd:"" help:"Show all of these rules, or those that apply to a name."`
+}
+
+func changeRule(ctx context.Context, c rootClient, rule auth.Rule, remove bool) error {
+	change := auth.RuleChange{Rule: rule, Remove: remove}
+	if err := change.Validate(); err != nil {
+		return inWords(err)
+	}
+	_, err := orderOnce(ctx, c, admin.ChangeRule, change)
+	return err
+}
+
+type bindCommand struct {
+	Role    string `arg:"" help:"A role."`
+	Pattern string `arg:"" help:"Such as 'uri:spiffe://corp/machine/*', 'jwt:agent-*' or 'machine-*'."`
+	rootClient
+}
+
+func (c *bindCommand) Run(ctx context.Context, line *kong.Context) error {
+	rule := auth.Rule{Kind: auth.Names, Role: c.Role, Text: c.Pattern}
+	return changeRule(ctx, c.rootClient, rule, line.Selected().Name == "unbind")
+}
+
+type grantCommand struct {
+	Role       string `arg:"" help:"A role."`
+	Permission string `arg:"" enum:"read,write,readwrite" help:"One of read, write and readwrite."`
+	Prefix     string `arg:"" help:"Such as '/status/{user}/'."`
+	rootClient
+}
+
+func (c *grantCommand) Run(ctx context.Context) error {
+	rule := auth.Rule{Kind: auth.OwnPrefix, Role: c.Role, Text: c.Prefix, Permission: c.Permission}
+	return changeRule(ctx, c.rootClient, rule, false)
+}
+
+type revokeCommand struct {
+	Role   string `arg:"" help:"A role."`
+	Prefix string `arg:"" help:"The prefix as it was granted."`
+	rootClient
+}
+
+func (c *revokeCommand) Run(ctx context.Context) error {
+	return changeRule(ctx, c.rootClient, auth.Rule{Kind: auth.OwnPrefix, Role: c.Role, Text: c.Prefix}, true)
+}
+
+type allowCommand struct {
+	Role  string `arg:"" help:"A role."`
+	Power string `arg:"" enum:"backup,monitor" help:"Either backup or monitor."`
+	rootClient
+}
+
+func (c *allowCommand) Run(ctx context.Context, line *kong.Context) error {
+	rule := auth.Rule{Kind: auth.Empowered, Role: c.Role, Text: c.Power}
+	return changeRule(ctx, c.rootClient, rule, line.Selected().Name == "disallow")
+}
+
+type blockCommand struct {
+	Name string `arg:"" help:"A user, a common name, uri:URI or jwt:SUBJECT."`
+	rootClient
+}
+
+func (c *blockCommand) Run(ctx context.Context, line *kong.Context) error {
+	rule := auth.Rule{Kind: auth.Blocked, Text: c.Name}
+	if line.Selected().Name == "unblock" {
+		return changeRule(ctx, c.rootClient, rule, true)
+	}
+	before, unknown := ask(ctx, c.rootClient, admin.ListRules, c.Name)
+	if err := changeRule(ctx, c.rootClient, rule, false); err != nil {
+		return err
+	}
+	if strings.Contains(c.Name, "*") {
+		fmt.Fprintln(os.Stderr, "Only that very name is blocked, since a block takes no pattern.")
+	} else if unknown == nil && len(before.Roles)+len(before.Rules) == 0 { // a misspelt name leaves the real one in
+		fmt.Fprintln(os.Stderr, "That name is blocked, but it held no role. Does it lack uri: or jwt: at its start?")
+	}
+	return nil
+}
+
+type listRuleCommand struct {
+	Name string `arg:"" optional:"" help:"A user, a common name, uri:URI or jwt:SUBJECT."`
+	JSON bool   `name:"json" help:"Print JSON instead of a table."`
+	rootClient
+}
+
+func (c *listRuleCommand) Run(ctx context.Context) error {
+	list, err := ask(ctx, c.rootClient, admin.ListRules, c.Name)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(list)
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ROLE\tRULE\tFOR")
+	for _, role := range list.Roles {
+		fmt.Fprintf(table, "%s\theld\t%s\n", admin.Printable([]byte(role)), admin.Printable([]byte(c.Name)))
+	}
+	for _, rule := range list.Rules {
+		role, kind := admin.Printable([]byte(cmp.Or(rule.Role, "-"))), cmp.Or(rule.Permission, string(rule.Kind))
+		fmt.Fprintf(table, "%s\t%s\t%s\n", role, kind, admin.Printable([]byte(rule.Text)))
+	}
+	return table.Flush()
+}
