@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/swapline/swapline/internal/bucket"
 	"github.com/swapline/swapline/internal/node/archive"
 	"github.com/swapline/swapline/internal/node/backup"
 )
@@ -16,7 +17,7 @@ var errOnlyForAFile = errors.New("--skip-hash-check, --allow-missing-writes and 
 
 func (f snapshotFile) isArchive() bool {
 	info, err := os.Stat(f.File)
-	return err == nil && info.IsDir()
+	return err == nil && info.IsDir() || bucket.IsURL(f.File)
 }
 
 func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir string, opts backup.Options) (err error) {
@@ -29,9 +30,14 @@ func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir str
 			return fmt.Errorf("--until: %w", err)
 		}
 	}
+	source, release, err := c.openArchive(c.File)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var progress archive.Progress
 	stop := showProgress(ctx, progress.String)
-	point, err := archive.Restore(ctx, archive.Dir(c.File), dataDir, target, opts, &progress)
+	point, err := archive.Restore(ctx, source, dataDir, target, opts, &progress)
 	if stop(); err != nil {
 		return err
 	}
@@ -44,9 +50,14 @@ func (c *snapshotStatusCommand) describeArchive(ctx context.Context) error {
 	if c.SkipHashCheck || c.LastStateOf != "" {
 		return errOnlyForAFile
 	}
+	source, release, err := c.openArchive(c.File)
+	if err != nil {
+		return err
+	}
+	defer release()
 	var progress archive.Progress
 	stop := showProgress(ctx, progress.String)
-	s, err := archive.Inspect(ctx, archive.Dir(c.File), &progress)
+	s, err := archive.Inspect(ctx, source, &progress)
 	stop()
 	if c.WriteOut == "json" && (err == nil || len(s.Spans)+len(s.Damaged) > 0) {
 		return errors.Join(json.NewEncoder(os.Stdout).Encode(s), err)

@@ -16,25 +16,21 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/admin"
-	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/history"
 	"github.com/swapline/swapline/internal/node/archive"
 )
 
 type historyCommand struct {
 	Prefix   string `arg:"" help:"List the keys that start with this. Give '' for all."`
-	Archive  string `placeholder:"DIR" help:"Read this archive. Without one, the cluster at --endpoints is asked."`
+	Archive  string `placeholder:"PLACE" help:"A directory, or s3://BUCKET/PREFIX (default: ask the cluster)."`
 	Since    string `placeholder:"WHEN" help:"How long ago (10m), a time (2027-01-06T15:04:05Z) or a revision (1234)."`
 	Until    string `placeholder:"WHEN" help:"Likewise, for the last change to list."`
 	By       string `placeholder:"NAME" help:"List only this caller's changes."`
 	Accounts bool   `default:"true" negatable:"" help:"Also list the changes of users and rights."`
 	JSON     bool   `name:"json" help:"Print a JSON object on each line, with whole values."`
-	Scratch  string `placeholder:"DIR" help:"Keep a copy of the store here meanwhile (default: $TMPDIR, or /var/tmp)."`
+	archiveReader
 	rootClient
 }
-
-// scratchDir prefers /var/tmp to /tmp, which is often in memory.
-func scratchDir(given string) string { return cmp.Or(given, os.Getenv("TMPDIR"), "/var/tmp") }
 
 func (c *historyCommand) Run(ctx context.Context) error {
 	since, sinceErr := parseBound("--since", c.Since)
@@ -92,14 +88,15 @@ func (l *historyLines) add(change *history.Change) error {
 }
 
 func (c *historyCommand) fromArchive(ctx context.Context, filter history.Filter, lines *historyLines) error {
-	if err := config.RefuseURL("--archive", c.Archive); err != nil {
+	source, release, err := c.openArchive(c.Archive)
+	if err != nil {
 		return err
 	}
-	source := archive.Dir(c.Archive)
+	defer release()
 	outliveReader()
 	var progress archive.Progress
 	stop := showProgress(ctx, func() string { return fmt.Sprintf("%v, %d changes so far", &progress, lines.count.Load()) })
-	walked, err := history.FromArchive(ctx, source, scratchDir(c.Scratch), filter, lines.add, &progress)
+	walked, err := history.FromArchive(ctx, source, c.scratch(), filter, lines.add, &progress)
 	stop()
 	if err := cmp.Or(err, lines.Flush()); err != nil {
 		return unlessReaderLeft(err)

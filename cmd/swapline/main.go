@@ -33,6 +33,7 @@ type commandLine struct {
 	Drain    drainCommand    `cmd:"" help:"Move the lead and the clients off a replica, and wait until it is safe to stop."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
+	Archive  archiveCommand  `cmd:"" help:"Ship an archive off its machine."`
 	History  historyCommand  `cmd:"" help:"List who changed which keys, users and rights, and when."`
 	Revert   revertCommand   `cmd:"" help:"Undo writes: put keys back as they were at a time or revision."`
 	Migrate  migrateCommand  `cmd:"" help:"Watch a new cluster follow a running etcd, and have it take over."`

@@ -23,7 +23,7 @@ type snapshotCommand struct {
 }
 
 type snapshotFile struct {
-	File          string `arg:"" help:"A file from etcdctl snapshot save. Restore and status also take the directory of an archive."`
+	File          string `arg:"" help:"A file from etcdctl snapshot save. Restore and status also take an archive."`
 	SkipHashCheck bool   `help:"Accept a file without a right checksum at its end, such as one copied from a data directory."`
 }
 
@@ -68,6 +68,7 @@ type snapshotRestoreCommand struct {
 	lastState
 	missingWrites
 	beforeTheCut
+	archiveReader
 	Until         *string `placeholder:"POINT" help:"For an archive: a revision, a time such as 2027-01-06T15:04:05Z, or the name of the last file to restore (default: its newest point)."`
 	BumpRevision  uint64  `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool    `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
@@ -78,7 +79,7 @@ type snapshotRestoreCommand struct {
 }
 
 func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
-	if err := c.refuseURL(); err != nil {
+	if err := c.refuseURL(); err != nil && !c.isArchive() {
 		return err
 	}
 	if c.MarkCompacted != (c.BumpRevision > 0) {
@@ -140,11 +141,12 @@ func (c *snapshotExportCommand) Run(ctx context.Context) error {
 type snapshotStatusCommand struct {
 	snapshotFile
 	lastState
+	archiveReader
 	WriteOut string `short:"w" default:"table" enum:"table,simple,json" help:"One of table, simple and json."`
 }
 
 func (c *snapshotStatusCommand) Run(ctx context.Context) error {
-	if err := c.refuseURL(); err != nil {
+	if err := c.refuseURL(); err != nil && !c.isArchive() {
 		return err
 	}
 	if c.isArchive() {

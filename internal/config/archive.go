@@ -20,7 +20,7 @@ func (b Backup) checkArchive(dataDir string, role Membership) error {
 		return nil
 	}
 	if err := RefuseURL("--archive", b.Archive); err != nil {
-		return err
+		return fmt.Errorf("%w. `swapline archive ship` copies an archive to a bucket", err)
 	}
 	if len(role.FollowPrefix) > 0 {
 		return errors.New("--archive needs every key, so it cannot go with --follow-prefix")

@@ -21,7 +21,7 @@ type Security struct {
 	KeyFile                   string   `placeholder:"FILE" help:"Its key."`
 	TrustedCAFile             string   `name:"trusted-ca-file" placeholder:"FILE" help:"Require clients to show a certificate from one of these authorities."`
 	ClientCertAuth            bool     `help:"Also take the common name in a client's certificate as its user name."`
-	ClientCertURIAuth         bool     `name:"client-cert-uri-auth" help:"Name a client whose certificate has a URI by that."`
+	ClientCertURIAuth         bool     `name:"client-cert-uri-auth" help:"Name a client by its certificate's URI."`
 	ClientCRLFile             string   `name:"client-crl-file" placeholder:"FILE" help:"Client certificates that have been revoked."`
 	ClientCertAllowedHostname []string `placeholder:"HOST" help:"Admit only clients whose certificate is valid for one of these hosts."`
 	AuthTokenTTL              uint32   `name:"auth-token-ttl" default:"3600" help:"Seconds for which a token may be idle."`

@@ -1,0 +1,104 @@
+package archive
+
+// This file says what a copy of an archive lacks, and what it can do without, for whoever keeps one elsewhere.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+)
+
+// HeadName is the one file that changes.
+const HeadName = headName
+
+// A Copy is the files that another place has of an archive.
+type Copy struct {
+	has map[string]bool
+	// recent are those from the newest base on. A week's 300,000 are too many to go through for each new one.
+	recent catalog
+}
+
+// NewCopy takes the names that the place has.
+func NewCopy(names []string) *Copy {
+	c := &Copy{has: make(map[string]bool, len(names)), recent: catalogOf(names)}
+	for _, name := range names {
+		c.has[name] = true
+	}
+	return c
+}
+
+// Add notes a file that has arrived.
+func (c *Copy) Add(name string) {
+	if f, ok := parseName(name); ok && !c.has[name] {
+		c.has[name], c.recent = true, append(c.recent, f)
+	}
+}
+
+// A Backlog is what a copy lacks at one moment. Copy the changes in their order, and only then the head and any base.
+// The copy then never shows a gap that the archive does not have.
+type Backlog struct {
+	// Changes and Bases are names, oldest first.
+	Changes, Bases []string
+	// Head is the text of that file.
+	Head []byte
+	head head
+}
+
+// Lacks compares the copy with a directory. It fails with fs.ErrNotExist if no replica has begun an archive there.
+func (c *Copy) Lacks(ctx context.Context, dir Dir) (b Backlog, err error) {
+	b.Head, err = dir.Read(ctx, headName, mostHeadBytes) // first, so that the list has the file that it names
+	if err != nil {
+		return b, err
+	}
+	b.head, err = decodeHead(b.Head)
+	if err != nil {
+		return b, err
+	}
+	names, err := dir.Names(ctx)
+	for _, f := range catalogOf(slices.DeleteFunc(names, func(name string) bool { return c.has[name] })) {
+		if f.kind == kindBase {
+			b.Bases = append(b.Bases, f.name())
+		} else {
+			b.Changes = append(b.Changes, f.name())
+		}
+	}
+	return b, err
+}
+
+// Complete returns a time by which every acknowledged write can be restored from the copy, going by a backlog's head.
+// It is zero unless the copy has a base, and all the changes from there up to that head.
+func (c *Copy) Complete(b Backlog) time.Time {
+	c.recent.sort()
+	ofEra := c.recent.without(func(f file) bool { return !f.sameEra(b.head.newest) })
+	links, reaches := ofEra.cover(Target{last: b.head.newest})
+	if !reaches {
+		return time.Time{}
+	}
+	base := links[0]
+	c.recent = c.recent.without(func(f file) bool {
+		return f.predates(base) || f.sameEra(base) && f.end.Index < base.end.Index
+	})
+	return b.head.complete
+}
+
+// Expired returns the files that no restore from the copy to the cutoff or later needs, oldest first. It spares those
+// of another directory's ID, and those that the directory still has, which would only be copied again.
+func (c *Copy) Expired(ctx context.Context, dir Dir, cutoff time.Time) (expired []string, _ error) {
+	h, err := readHead(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	local, err := dir.Names(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(local)
+	own := catalogOf(slices.Collect(maps.Keys(c.has))).without(func(f file) bool { return f.owner != h.newest.owner })
+	for _, f := range own.expired(cutoff) {
+		if _, kept := slices.BinarySearch(local, f.name()); !kept {
+			expired = append(expired, f.name())
+		}
+	}
+	return expired, nil
+}
