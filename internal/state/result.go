@@ -56,7 +56,8 @@ func (r Result) AppendBinary(b []byte) ([]byte, error) {
 	if k == kindNone && r.Reply != nil {
 		return nil, schema.ErrUnknownRequest
 	}
-	return proto.MarshalOptions{}.MarshalAppend(append(schema.AppendBytes(b, members), byte(k)), r.Reply)
+	b = schema.AppendInt(schema.AppendBytes(b, members), int64(k))
+	return proto.MarshalOptions{}.MarshalAppend(b, r.Reply)
 }
 
 // AppendPlain is AppendBinary in a few bytes, for a result that is [Plain] and whose command was stamped.
