@@ -5,7 +5,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +20,7 @@ const (
 
 // Outbox sends frames on a Conn, in order, without making senders wait.
 //
-// A sender that finds a plain socket idle writes to it directly, which wakes no
+// A sender that finds the socket idle writes to it directly, which wakes no
 // goroutine. Frames that arrive during a write, or just after, are queued and go out together.
 // An Outbox is safe for concurrent use, and must be the Conn's only writer.
 type Outbox struct {
@@ -37,22 +36,18 @@ type Outbox struct {
 	taken   chan struct{} // if not nil, closed when the queue is next emptied
 
 	// These belong to whoever holds the turn.
-	batch    []byte
-	written  int
-	raw      syscall.RawConn // nil under TLS
-	tryWrite func(fd uintptr) bool
+	batch   []byte
+	written int
+	direct  directWriter // nil if the connection has no socket
 }
 
 // NewOutbox starts an Outbox that refuses frames while limitBytes are queued.
 func NewOutbox(conn *Conn, limitBytes int) *Outbox {
 	o := &Outbox{
-		conn: conn, limit: limitBytes, raw: rawSocket(conn.Conn),
+		conn: conn, limit: limitBytes, direct: directWriterOf(conn.Conn),
 		wake: make(chan bool, 1), stopped: make(chan struct{}),
 	}
-	o.tryWrite = func(fd uintptr) bool {
-		o.written, _ = quietCall(unix.SYS_WRITE, fd, o.batch) // the writer goroutine meets any error again
-		return true
-	}
+	conn.outbox.Store(o)
 	conn.tune(unix.TCP_USER_TIMEOUT, int(conn.Stretch(stuckLimit, 4).Milliseconds()))
 	go o.run()
 	return o
@@ -142,7 +137,7 @@ func (o *Outbox) Flush() {
 		return
 	}
 	burst := time.Since(o.rested) < burstGap
-	direct := !burst && o.raw != nil && len(o.queue) <= directLimit
+	direct := !burst && o.direct != nil && len(o.queue) <= directLimit
 	o.writing = true
 	if direct {
 		o.takeLocked()
@@ -156,9 +151,10 @@ func (o *Outbox) Flush() {
 
 // writeDirect writes what the socket takes at once, and reports whether more is left.
 func (o *Outbox) writeDirect() (more bool) {
-	_ = o.raw.Write(o.tryWrite) // after an error nothing counts as written
+	var finished bool
+	o.written, finished = o.direct.writeNow(o.batch)
 	o.conn.traffic.sent.Add(float64(o.written))
-	return o.written < len(o.batch) || o.next()
+	return !finished || o.next()
 }
 
 // next takes the queue as the next batch. If it is empty, next gives up the turn.
@@ -195,6 +191,9 @@ func (o *Outbox) run() {
 				runtime.Gosched() // lets the rest of it join the queue
 			}
 		case <-o.conn.done:
+			return
+		}
+		if o.direct != nil && o.direct.finish() != nil {
 			return
 		}
 		for more := o.written < len(o.batch) || o.next(); more; more = o.next() {

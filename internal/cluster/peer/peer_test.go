@@ -229,12 +229,22 @@ func TestOutboxKeepsEachSendersOrder(t *testing.T) {
 }
 
 func TestOutboxRefusesWhenNobodyReadsAndLosesNothingItTook(t *testing.T) {
-	dialled, accepted := pair(t, plain)
+	for _, listenURL := range []string{plain, secure} {
+		fillAndDrain(t, listenURL)
+	}
+}
+
+// fillAndDrain sends lone frames, so that a sender's own write is the one that finds the socket full.
+func fillAndDrain(t *testing.T, listenURL string) {
+	dialled, accepted := pair(t, listenURL)
 	outbox := NewOutbox(dialled, 64<<10)
 	defer outbox.Close()
 	taken := 0
 	for outbox.Send(bytes.Repeat([]byte{byte(taken)}, 1001)) {
 		taken++
+		outbox.mu.Lock()
+		outbox.rested = time.Time{}
+		outbox.mu.Unlock()
 	}
 	if failures := testutil.ToFloat64(dialled.traffic.sendFailures); failures != 1 {
 		t.Errorf("counted %v failures", failures)
@@ -286,14 +296,17 @@ func TestMetricLabelsAreBounded(t *testing.T) {
 
 // BenchmarkEcho times a round trip of small frames, as in a read round.
 func BenchmarkEcho(b *testing.B) {
-	for _, direct := range []bool{true, false} {
-		b.Run(map[bool]string{true: "direct", false: "queued"}[direct], func(b *testing.B) {
-			dialled, accepted := pair(b, plain)
+	for _, way := range []struct {
+		name, url string
+		direct    bool
+	}{{"direct", plain, true}, {"queued", plain, false}, {"direct TLS", secure, true}, {"queued TLS", secure, false}} {
+		b.Run(way.name, func(b *testing.B) {
+			dialled, accepted := pair(b, way.url)
 			there, back := NewOutbox(dialled, 1<<20), NewOutbox(accepted, 1<<20)
 			defer there.Close()
 			defer back.Close()
-			if !direct {
-				there.raw, back.raw = nil, nil
+			if !way.direct {
+				there.direct, back.direct = nil, nil
 			}
 			go func() {
 				for frame, err := accepted.ReadFrame(); err == nil; frame, err = accepted.ReadFrame() {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 )
@@ -17,12 +18,20 @@ const (
 // a packet of its own, and those cost more than the bytes. So the records of a large write are gathered.
 type recordSocket struct {
 	net.Conn
+	source io.Reader
 
 	mu       sync.Mutex
 	writers  int    // large writes under way
 	gathered []byte // borrowed, or nil
 	err      error  // lasts, since TLS believes that the gathered records were sent
 }
+
+func newRecordSocket(socket net.Conn) *recordSocket {
+	return &recordSocket{Conn: socket, source: quietly(socket)}
+}
+
+// Read is called by one goroutine at a time, under a lock of TLS's.
+func (s *recordSocket) Read(p []byte) (int, error) { return s.source.Read(p) }
 
 // recordListener accepts recordSockets.
 type recordListener struct{ net.Listener }
@@ -32,7 +41,7 @@ func (l recordListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &recordSocket{Conn: socket}, nil
+	return newRecordSocket(socket), nil
 }
 
 // writeGathered is conn.Write, with few system calls if conn is TLS over a recordSocket.
@@ -95,4 +104,45 @@ func (s *recordSocket) flush() {
 	_, s.err = s.Conn.Write(s.gathered)
 	Return(s.gathered)
 	s.gathered = nil
+}
+
+// directRecords is the directWriter of a TLS connection. TLS cannot take back a record
+// that the kernel has no room for, so such records stay gathered until finish.
+type directRecords struct {
+	secure  *tls.Conn
+	records *recordSocket
+	socket  *quietWriter
+	// unfinished is set while the gathering of a writeNow has yet to end.
+	unfinished bool
+}
+
+// writeNow needs p to be well under gatheredBytes.
+func (d *directRecords) writeNow(p []byte) (taken int, finished bool) {
+	d.records.beginGathering()
+	taken, _ = d.secure.Write(p)
+	d.unfinished = !d.records.endGatheringNow(d.socket)
+	return taken, taken == len(p) && !d.unfinished
+}
+
+func (d *directRecords) finish() error {
+	if !d.unfinished {
+		return nil
+	}
+	d.unfinished = false
+	return d.records.endGathering()
+}
+
+// endGatheringNow is endGathering if the kernel takes all at once. Otherwise it reports false, and the rest stays.
+func (s *recordSocket) endGatheringNow(socket *quietWriter) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken, finished := socket.writeNow(s.gathered)
+	if !finished {
+		s.gathered = s.gathered[:copy(s.gathered, s.gathered[taken:])]
+		return false
+	}
+	s.writers--
+	Return(s.gathered)
+	s.gathered = nil
+	return true
 }
