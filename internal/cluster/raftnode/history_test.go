@@ -82,7 +82,7 @@ func TestALeaderThatLacksCommittedEntriesConfirmsNoRead(t *testing.T) {
 	}()
 	asked := r.awaitQuestion()
 	for _, commit := range []uint64{4, 6} {
-		must(t, r.servePoll(3, frameAnswer, appendNumbers(nil, asked.Boot, asked.Number, 3, commit, 1, 2, 3)))
+		must(t, r.serveAnswer(3, appendNumbers(nil, asked.Boot, asked.Number, 3, commit, 1, 2, 3)))
 	}
 	storetest.Equal(t, "read index", <-outcome, 6)
 }
@@ -126,7 +126,7 @@ func TestASecondLeaderInOneTermConfirmsNoRead(t *testing.T) {
 	asked := r.awaitQuestion()
 	for i, id := range []uint64{99, 72} {
 		frame := pollReply{question: asked, Term: 2, Commit: uint64(3 + i), Epoch: id, voters: []uint64{1, 2, 3}}.frame()
-		must(t, r.servePoll(2, frame[0], frame[1:]))
+		must(t, r.serveAnswer(2, frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)
 }
@@ -166,7 +166,7 @@ func TestALeaderThatWasRevertedWithItsMemoryConfirmsNoRead(t *testing.T) {
 	asked := r.awaitQuestion()
 	for i, digest := range []epoch.Digests{epoch.DigestAt(3, 99), r.Store.History().Digests} {
 		frame := pollReply{question: asked, Term: 2, Commit: uint64(3 + i), Epoch: 72, digest: digest, voters: []uint64{1, 2, 3}}.frame()
-		must(t, r.servePoll(2, frame[0], frame[1:]))
+		must(t, r.serveAnswer(2, frame[1:]))
 	}
 	storetest.Equal(t, "read index", <-outcome, 4)
 }
@@ -213,7 +213,7 @@ func TestALeaderStopsOnceAFollowerReportsMoreOfItsTerm(t *testing.T) {
 	own := r.Store.History()
 	longer := report{Term: 2, Last: own.Last + 1, LastTerm: own.Newest().Term}
 	r.expectConflict(true, func() { r.historian.hear(2, longer) })
-	r.drive(func() { storetest.Equal(t, "its read index", r.replyToPoll(question{}).Commit, 0) })
+	r.drive(func() { storetest.Equal(t, "its read index", r.ownAnswer().Commit, 0) })
 }
 
 // The leader was reverted with its memory to when it had yet to commit an entry that it then acknowledged.
@@ -227,7 +227,12 @@ func TestALeaderReadsFromAHigherCommitIndexThatFits(t *testing.T) {
 	for _, id := range []uint64{99, own.Newest().ID} {
 		r.historian.hear(2, report{Term: 2, Last: own.Last, LastTerm: 2, Committed: position{own.Last, 2}, Epoch: id})
 		r.drive(func() {
-			storetest.Equal(t, "the read index covers the entry", r.replyToPoll(question{}).Commit == own.Last, id != 99)
+			storetest.Equal(t, "the read index covers the entry", r.ownAnswer().Commit == own.Last, id != 99)
 		})
 	}
+}
+
+func (r *rig) ownAnswer() pollReply {
+	reply, _ := r.polls.reply(question{})
+	return reply
 }

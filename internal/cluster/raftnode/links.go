@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -20,8 +21,8 @@ import (
 
 // A link is a connection on which one member sends and another listens. It
 // opens with a greeting and a reply to it (see greeting.go). This file has
-// the sending end, and listen.go the other. The listener sends back only a
-// peer.Notice now and then. Each of the sender's frames starts with one of these bytes.
+// the sending end, and listen.go the other. The way back carries polls,
+// and a peer.Notice now and then. Each frame but a notice starts with one of these bytes.
 const (
 	frameMessage byte = iota + 1
 	frameReport
@@ -32,6 +33,17 @@ const (
 
 // outboxBytes leaves room for raft's window, and an oversized entry on top.
 const outboxBytes = 4 * maxInflightBytes
+
+// wayBackBytes holds thousands of polls. Later ones are dropped, and asked again.
+const wayBackBytes = 1 << 20
+
+// kindOf returns a frame's first byte, or zero.
+func kindOf(frame []byte) byte {
+	if len(frame) == 0 {
+		return 0
+	}
+	return frame[0]
+}
 
 // links is the set of outgoing links. It keeps the network's directory in step with it.
 type links struct {
@@ -271,6 +283,7 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 	}) {
 		l.outbox.Store(outbox)
 	}
+	n.polls.ask(true) // those that wait may have found no way to this peer
 	oneWay := time.AfterFunc(conn.Stretch(2*silenceLimit, 8), func() {
 		if n.inlet(l.id) == nil {
 			n.Logger.Warn("a peer takes this member's connections, but opens none to it: check that it can dial this member's listed peer URLs",
@@ -279,29 +292,42 @@ func (ls *links) carry(ctx context.Context, l *link, conn *peer.Conn) {
 	})
 	defer oneWay.Stop()
 	for {
-		notice, err := peer.ReadJSON[peer.Notice](conn)
-		if err != nil {
+		frame, err := conn.ReadFrame()
+		if err != nil || ls.hearBack(ctx, l, frame) != nil {
 			return
 		}
-		if notice.RoundTrip > 0 {
-			n.Network.NoteRoundTrip(peer.Address{Member: l.id}, notice.RoundTrip)
-		}
-		for _, sighting := range notice.Sightings {
-			ls.introduce(sighting)
-		}
-		if notice.Ticket != "" {
-			// The peer logs a failure, since it is the one that wants the connection.
-			n.tasks.Go(func() { _ = n.Network.CallBack(ctx, peer.Address{Member: l.id}, notice.Ticket) })
-		}
 	}
+}
+
+// hearBack takes a frame from a link's way back. It must not wait, least of all for raft's lock, since reads would too.
+func (ls *links) hearBack(ctx context.Context, l *link, frame []byte) error {
+	n := ls.node
+	switch kindOf(frame) {
+	case frameQuestion:
+		return n.serveQuickQuestion(l.id, frame[1:])
+	case frameAnswer:
+		return n.serveAnswer(l.id, frame[1:])
+	}
+	var notice peer.Notice
+	if err := json.Unmarshal(frame, &notice); err != nil {
+		return err
+	}
+	if notice.RoundTrip > 0 {
+		n.Network.NoteRoundTrip(peer.Address{Member: l.id}, notice.RoundTrip)
+	}
+	for _, sighting := range notice.Sightings {
+		ls.introduce(sighting)
+	}
+	if notice.Ticket != "" {
+		// The peer logs a failure, since it is the one that wants the connection.
+		n.tasks.Go(func() { _ = n.Network.CallBack(ctx, peer.Address{Member: l.id}, notice.Ticket) })
+	}
+	return nil
 }
 
 // welcome brings a newly connected peer up to date without waiting for a tick.
 func (n *Node) welcome(l *link) {
 	l.send(n.reporter.report().frame())
-	if len(n.polls.waiting) > 0 {
-		n.ask(true)
-	}
 	if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		n.raft.ReadIndex(nil) // raft's only way to send heartbeats now; its answer is not used
 	}

@@ -18,6 +18,8 @@ import (
 type inlet struct {
 	conn  *peer.Conn
 	hello greeting
+	// back carries polls to the peer. It is nil for a catch-up's link, and for a peer of release 5.
+	back *peer.Outbox
 	// restarted is set if the peer's last link came from another run of it.
 	restarted bool
 	// advanced is set once the peer has reported a higher counter than its run began with.
@@ -61,9 +63,14 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 		_ = ins.listen(in) // the leader sees the close
 		return
 	}
+	if hello.PollsBack {
+		in.back = peer.NewOutbox(conn, wayBackBytes)
+		defer in.back.Close()
+	}
 	n.Health.Meet(from, hello.Place)
 	in.restarted = n.peers.restarted(from, hello)
 	ins.add(in)
+	n.polls.ask(true) // those that wait may have found no way to this peer
 	if in.restarted {
 		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
 		n.drive(func() { n.elections.peerHungUp(from) })
@@ -152,8 +159,11 @@ var errUnlisted = errors.New("the peer is no longer a member")
 
 func (n *Node) hearFrame(in *inlet, frame []byte) error {
 	from := in.conn.Remote.Member
-	if len(frame) > 0 && (frame[0] == frameQuestion || frame[0] == frameAnswer) {
-		return n.servePoll(from, frame[0], frame[1:])
+	switch kindOf(frame) {
+	case frameQuestion:
+		return n.serveQuestion(from, frame[1:])
+	case frameAnswer:
+		return n.serveAnswer(from, frame[1:])
 	}
 	m, r, err := decodeFrame(frame)
 	switch {

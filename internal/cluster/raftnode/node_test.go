@@ -96,7 +96,7 @@ func TestADeposedLeaderConfirmsNoRead(t *testing.T) {
 		_, err := r.ReadIndex(t.Context())
 		outcome <- err
 	}()
-	r.await(func() bool { return len(r.polls.waiting) == 1 })
+	r.awaitQuestion()
 	r.hear(raftpb.MsgHeartbeat, 3, 3, &raftpb.Message{})
 	storetest.Equal(t, "outcome", <-outcome, ErrNotLeader)
 }

@@ -59,7 +59,7 @@ func TestABareMajorityOfFiveElectsOnlyIfItsFirstVoteStillStands(t *testing.T) {
 	r.sync()
 	term := r.Store.Log.HardState().GetTerm()
 	answer := func() {
-		r.drive(func() { r.hearAnswer(2, pollReply{question: question{r.polls.boot, r.polls.last}, Term: term}) })
+		r.drive(func() { r.inquiry.hear(2, pollReply{question: question{r.inquiry.boot, r.inquiry.last}, Term: term}) })
 	}
 	r.hear(raftpb.MsgVoteResp, 2, term, &raftpb.Message{})
 	answer()
@@ -110,14 +110,14 @@ func TestACandidateThatHasForgottenATermGetsNoSecondVoteInIt(t *testing.T) {
 
 func TestAnUnprovenVoterHelpsOnlyAConfirmedLeaderAndIsProvenByAllOfItsLog(t *testing.T) {
 	r := startRig(t, false)
-	polledTerm := func() (term uint64) {
-		r.drive(func() { term = r.replyToPoll(question{}).Term })
-		return term
+	polledTerm := func() uint64 {
+		reply, _ := r.polls.reply(question{})
+		return reply.Term
 	}
 	r.prover.hear(2, report{Term: 2, Last: 4})
 	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 1, 1))
 	r.drive(func() {
-		r.hearAnswer(2, pollReply{question: question{Boot: r.polls.boot}, Term: 2, voters: r.voters})
+		r.inquiry.hear(2, pollReply{question: question{Boot: r.inquiry.boot}, Term: 2, voters: r.voters})
 	})
 	r.sync()
 	if r.expectSent(2, raftpb.MsgAppResp); polledTerm() != math.MaxUint64 {

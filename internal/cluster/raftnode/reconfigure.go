@@ -64,7 +64,8 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 			n.Health.Remove(old.ID)
 			n.witness.Forget(old.ID)
 			delete(n.lastHeard, old.ID)
-			delete(n.polls.heard, old.ID)
+			delete(n.inquiry.heard, old.ID)
+			n.polls.forget(old.ID)
 		}
 	}
 	n.members, n.voters, n.membersIndex = members, confState(members).GetVoters(), index

@@ -79,6 +79,7 @@ type reporter struct {
 
 func (rp *reporter) report() report {
 	n := rp.node
+	n.publishStance() // a report has the commit index
 	own, status := n.Health.Report(), n.raft.BasicStatus()
 	return report{
 		Counter: n.Store.Log.Counter(), Applied: n.Store.Applier.Applied(), NeedsLogAfter: n.transfer.needsLogAfter(),

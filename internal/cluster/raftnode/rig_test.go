@@ -201,10 +201,12 @@ func (r *rig) showStaged(index, term, donorTerm uint64, members ...state.Member)
 	})
 }
 
-// awaitQuestion returns the question of the one read that waits. The node may have asked others of its own.
+// awaitQuestion returns the question of the one read that waits.
 func (r *rig) awaitQuestion() (asked question) {
 	r.t.Helper()
 	r.await(func() bool {
+		r.polls.mu.Lock()
+		defer r.polls.mu.Unlock()
 		for number := range r.polls.waiting {
 			asked = question{r.polls.boot, number}
 		}
