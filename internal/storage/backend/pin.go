@@ -29,6 +29,7 @@ type base struct {
 	mark     Mark
 	usage    btree.Usage
 	number   uint64 // counts the file's commits
+	settings storedSettings
 	refs     atomic.Int64
 	// overlaid counts its views that have overlays. They share most of those, so they hold about what the largest does.
 	overlaid, largestOverlay atomic.Int64

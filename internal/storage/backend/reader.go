@@ -105,6 +105,9 @@ func (l *layers) find(stored *btree.Snapshot, b Bucket, key []byte, w *Window) (
 	if c, ok := l.changed(b, key, hashKey(key)); ok {
 		return c.value, nil
 	}
+	if b == Settings {
+		return l.base.settings.get(stored, key)
+	}
 	value, _, err = stored.Get(int(b), key)
 	return value, err
 }

@@ -1,6 +1,36 @@
 package backend
 
-import "bytes"
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/storage/btree"
+)
+
+// mostStoredSetting is the longest value that storedSettings keeps.
+const mostStoredSetting = 1 << 10
+
+// storedSettings has the first few entries of Settings that were looked up in one commit of a file.
+// Nearly every request reads some, to find out whether it needs a credential. It is safe for concurrent use.
+type storedSettings [16]atomic.Pointer[struct{ key, value []byte }]
+
+func (s *storedSettings) get(from *btree.Snapshot, key []byte) ([]byte, error) {
+	free := 0
+	for ; free < len(s); free++ {
+		e := s[free].Load()
+		if e == nil {
+			break
+		}
+		if bytes.Equal(e.key, key) {
+			return e.value, nil
+		}
+	}
+	value, _, err := from.Get(int(Settings), key)
+	if err == nil && free < len(s) && len(value) <= mostStoredSetting {
+		s[free].CompareAndSwap(nil, &struct{ key, value []byte }{bytes.Clone(key), bytes.Clone(value)})
+	}
+	return value, err
+}
 
 // A settingsMemo has the first few entries of Settings that a batch has read since it last wrote there.
 type settingsMemo struct {
