@@ -168,13 +168,7 @@ func (r *Renewer) Run(ctx context.Context) {
 }
 
 func (r *Renewer) commit(renewals []renewal, info batch.Info) {
-	var (
-		all  []state.KeepAlive
-		room int64
-	)
-	for _, one := range renewals {
-		all, room = append(all, one.all...), room+one.weight
-	}
+	all, room := gather(renewals)
 	defer r.room.Release(room)
 	defer r.taken.Add(-room)
 	ctx, cancel := context.WithTimeout(batch.WithPace(r.running, info.Pace), patientTimeout)
@@ -203,6 +197,20 @@ func (r *Renewer) commit(renewals []renewal, info batch.Info) {
 		}
 		result.TTLs = result.TTLs[len(one.all):]
 	}
+}
+
+// gather returns the keep-alives of a batch, and their weight.
+func gather(renewals []renewal) (all []state.KeepAlive, weight int64) {
+	count := 0
+	for i := range renewals {
+		count += len(renewals[i].all)
+		weight += renewals[i].weight
+	}
+	all = make([]state.KeepAlive, 0, count)
+	for i := range renewals {
+		all = append(all, renewals[i].all...)
+	}
+	return all, weight
 }
 
 // due returns when the most pressed of a batch's callers needs its answer. It is zero if none is pressed, or if haste would only add to an overload.
