@@ -16,6 +16,7 @@ func (s adminService) register(registrar *rpc.Server) {
 	registrar.RegisterService(admin.Service(
 		admin.Region.Handle(s.region),
 		admin.ForceRegion.Handle(s.region),
+		greetMethod.Handle(s.greet),
 		admin.RevisionAt.Handle(s.revisionAt),
 		admin.Top.Handle(newSampler(s.server, registrar).top),
 		admin.ListEndpoints.Handle(s.listEndpoints),

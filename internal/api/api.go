@@ -245,7 +245,7 @@ func query[R response](ctx context.Context, s *server, request proto.Message, co
 type committer func(context.Context, state.Credential, proto.Message) (proto.Message, error)
 
 func write[R response](ctx context.Context, s *server, request proto.Message) (R, error) {
-	return writeWith[R](ctx, s, request, s.replica.Requests().Commit)
+	return writeWith[R](ctx, s, request, s.commitRequest)
 }
 
 func writeWith[R response](ctx context.Context, s *server, request proto.Message, commit committer) (none R, _ error) {

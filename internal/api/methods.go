@@ -102,6 +102,9 @@ func (s *server) methods() map[string]row {
 		"Admin/ExtendedTxn": {byState, writeRate, needsState, resent, unlogged, &extras{
 			screen: s.limits.ScreenTxn, neverReset: true,
 		}},
+		"Admin/Greet": {anyUser, noRate, needsState, resent, unlogged, &extras{
+			precheck: validJSON(greetMethod, nil),
+		}},
 		"Admin/RevisionAt": {anyUser, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.RevisionAt, nil),
 		}},

@@ -25,7 +25,7 @@ func (s *server) quickWrite(encode func(state.Credential, []byte) state.Command)
 		}
 		c := s.credentialOf(call)
 		c.Token, _ = auth.Hide(c.Token) // which spares the leader a copy
-		command := encode(c, encoded)
+		command := withID(encode, c, encoded)
 		if command == nil || clients.Of(call).ResendsWrites {
 			return false
 		}

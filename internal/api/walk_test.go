@@ -42,7 +42,7 @@ var (
 	// haveNoRate are answered for a user who may make no reads and no writes, as are those that need no login.
 	haveNoRate = []string{
 		"Watch/Watch", "Lease/LeaseKeepAlive", "Lease/LeaseLeases", "Lease/LeaseTimeToLive",
-		"Cluster/MemberList", "Maintenance/Alarm", "Maintenance/Status", "Admin/RevisionAt",
+		"Cluster/MemberList", "Maintenance/Alarm", "Maintenance/Status", "Admin/RevisionAt", "Admin/Greet",
 	}
 	// orders are for those of Swapline's own calls that take no empty one.
 	orders = map[string]string{

@@ -258,6 +258,14 @@ func (u *update) request(e envelope, result *Result) error {
 	if err := authorize(u.r, u.caller, req); err != nil {
 		return err
 	}
+	if e.hasID {
+		return u.carryOutOnce(req, e, result)
+	}
+	return u.carryOut(req, e, result)
+}
+
+// carryOut does a client's request that has been authorised.
+func (u *update) carryOut(req proto.Message, e envelope, result *Result) (err error) {
 	if e.kind != kindCompact { // a timer's, which nobody waits for
 		u.effects.Writers.note(u.caller.Name())
 	}

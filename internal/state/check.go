@@ -32,7 +32,7 @@ func (c Command) Check(cluster compat.Version) error {
 		if to, err := decodeVersion(e.body); err != nil || to > compat.Newest {
 			return schema.ErrMalformed
 		}
-	case k.since() > cluster:
+	case compat.Version(c[0]) > cluster:
 		return ErrNotUpgraded
 	}
 	return nil

@@ -29,6 +29,7 @@ const (
 	flagExpands = 1 << 2 // only a hint, which the first release neither sets nor reads
 	flagWide    = 1 << 3 // likewise, for the first two
 	flagJob     = 1 << 4 // means nothing before JobsSince
+	flagID      = 1 << 5 // means nothing before IDsSince
 	flagStamped = 1 << 7
 )
 
@@ -42,6 +43,7 @@ type envelope struct {
 	manyOps    bool // and one that came as kindManyOpsTxn
 	extended   bool // and one that came as kindExtendedTxn
 	beginsJob  bool
+	hasID      bool // in the place of its secret
 	credential Credential
 	secret     []byte
 	body       []byte
@@ -83,7 +85,9 @@ func (c Command) Compacts() bool {
 }
 
 // known reports whether this build can apply c, which must have its prefix.
-func (c Command) known() bool { return kind(c[1]).known() && c[0] == byte(kind(c[1]).since()) }
+func (c Command) known() bool {
+	return kind(c[1]).known() && (c[0] == byte(kind(c[1]).since()) || c.HasID())
+}
 
 func (c Command) open() (envelope, error) { return c.unseal(true) }
 
@@ -99,7 +103,7 @@ func (c Command) unseal(withCredential bool) (envelope, error) {
 		return envelope{}, fmt.Errorf("%w: command of version %d and kind %d", vfs.ErrVersion, c[0], c[1])
 	}
 	d := schema.Decoder{Rest: c[commandPrefix : len(c)-c.stampBytes()]}
-	e := envelope{kind: kind(c[1]), grows: c.Grows()}
+	e := envelope{kind: kind(c[1]), grows: c.Grows(), hasID: c.HasID()}
 	if e.kind == kindBoundedTxn || e.kind == kindManyOpsTxn || e.kind == kindExtendedTxn {
 		e.extended = e.kind == kindExtendedTxn
 		e.manyOps = e.kind != kindBoundedTxn

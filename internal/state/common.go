@@ -28,6 +28,7 @@ func isCommon(b backend.Bucket, key []byte) bool {
 		return slices.Contains(commonBuckets[:], b)
 	}
 	return !schema.ClosedDigests.Holds(key) && !schema.ContenderCalls.Holds(key) && !schema.OldEpochs.Holds(key) &&
+		!schema.Replies.Holds(key) &&
 		!slices.ContainsFunc(uncommonKeys, func(other []byte) bool { return bytes.Equal(key, other) })
 }
 
@@ -46,8 +47,12 @@ func CommonChanges(b *backend.Batch) (changes []CommonEntry) {
 func eachCommon(r backend.Reader, visit func(CommonEntry) error) error {
 	for _, bucket := range commonBuckets {
 		spans := []schema.Span{{}}
-		if bucket == schema.MetaBucket { // the digests grow with the writes
-			spans = []schema.Span{{To: schema.ClosedDigests.From}, {From: schema.ClosedDigests.To}}
+		if bucket == schema.MetaBucket { // the digests and the replies grow with the writes
+			spans = []schema.Span{
+				{To: schema.ClosedDigests.From},
+				{From: schema.ClosedDigests.To, To: schema.Replies.From},
+				{From: schema.Replies.To},
+			}
 		}
 		for _, span := range spans {
 			err := schema.Scan(r, bucket, span, func(key, value []byte) (bool, error) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -25,7 +26,7 @@ var (
 )
 
 // appliedBut begins their messages in every release.
-const appliedBut = "swapline: the write was applied, but "
+const appliedBut = clientwire.AppliedBut
 
 // ReplyWasDropped reports whether a write that ended in err was applied, and only its reply is
 // missing. It goes by the message, since a leader of an earlier release gives another code.

@@ -131,6 +131,9 @@ func (u *update) takeStep(s step) error {
 	case err != nil:
 		return err
 	}
+	if err := u.endJobWithID(j.id, &result); err != nil {
+		return err
+	}
 	deleteJob(u.batch)
 	lastJob.Store(nil)
 	result.Index, result.Revision = u.index, u.revision

@@ -18,6 +18,7 @@ type Recorder struct {
 	stamp        state.Stamp
 	stamped, own bool
 	closes       bool
+	hasID        bool
 
 	page   []note
 	others []other
@@ -45,8 +46,9 @@ func (r *Recorder) Begin() {
 // Expect is shown each command before it is applied, and reports whether the ledger wants its reply.
 func (r *Recorder) Expect(command state.Command) (wanted bool) {
 	before := r.stamp.Batch
+	r.hasID = command.HasID()
 	if r.stamp, r.stamped = command.Stamp(); !r.stamped {
-		return false
+		return r.hasID
 	}
 	if r.closes = command.Closes(); r.stamp.Batch != before {
 		r.mu.Lock()
@@ -58,8 +60,14 @@ func (r *Recorder) Expect(command state.Command) (wanted bool) {
 
 // Record takes that command's result. If another has a use for it too, it is theirs to finish.
 func (r *Recorder) Record(result *state.Result, shared bool) {
+	if first, forgotten := result.ForgottenReply(); forgotten {
+		r.restoreReply(result, first)
+	}
 	switch {
 	case !r.stamped:
+		if r.hasID && result.Unfinished() { // its reply is to outlast a compaction, in case the write comes again
+			r.others = append(r.others, other{note: note{index: result.Index}, result: *result, shared: shared})
+		}
 		return
 	case r.closes:
 		if r.stamp.Term != r.marker.Term || r.stamp.After > r.marker.After {

@@ -103,6 +103,18 @@ func (l *Ledger) findReply(batch, index uint64) reply {
 	return l.replies.find(batch, index)
 }
 
+// restoreReply gives a write that has come again the reply of its first copy, if that
+// was read before a compaction took its history.
+func (l *Ledger) restoreReply(result *state.Result, first uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var kept state.Result
+	i, found := l.replies.search(first)
+	if found && kept.UnmarshalBinary(l.replies.all[i].encoded) == nil && kept.Err == nil {
+		*result = state.Result{Index: result.Index, Revision: result.Revision, Reply: kept.Reply}
+	}
+}
+
 // Compacting must be called before a higher floor is published. It has the replies read whose history that takes away.
 func (l *Ledger) Compacting(floor int64) {
 	var doomed []reply

@@ -58,6 +58,9 @@ var ContenderCalls = Span{From: []byte("~calls/"), To: []byte("~calls0")}
 // OldEpochs are the keys of MetaBucket that say where each epoch ended which EpochsKey has dropped, from the fifth version on.
 var OldEpochs = Span{From: []byte("~epochs/"), To: []byte("~epochs0")}
 
+// Replies are the keys of MetaBucket that hold the outcomes of writes with IDs, from the sixth version on.
+var Replies = Span{From: []byte("~replies/"), To: []byte("~replies0")}
+
 // MaxKeyBytes limits keys and the names of users and roles.
 // It leaves room under backend.MaxKeySize, as some buckets put a prefix before them.
 const MaxKeyBytes = 32_000

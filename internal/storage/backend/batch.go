@@ -136,7 +136,7 @@ func (b *Batch) write(bucket Bucket, c change) {
 	if bucket == b.lastRead.bucket {
 		b.lastRead.key = nil
 	}
-	if bucket == Settings {
+	if bucket == Settings && isSetting(c.key) {
 		b.handle.settings.forget()
 	}
 	b.written += len(c.key) + len(c.value) + entryOverhead

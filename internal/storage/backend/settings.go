@@ -38,7 +38,14 @@ type settingsMemo struct {
 	entries [8]struct{ key, value []byte }
 }
 
+// isSetting tells the single entries of Settings from its tables, whose keys start with a tilde.
+// A table may be written by every command, which would leave the memo always empty.
+func isSetting(key []byte) bool { return len(key) > 0 && key[0] != '~' }
+
 func (m *settingsMemo) get(from Reader, key []byte) ([]byte, error) {
+	if !isSetting(key) {
+		return from.Get(Settings, key)
+	}
 	for i := range m.entries[:m.count] {
 		if e := &m.entries[i]; bytes.Equal(e.key, key) {
 			return e.value, nil

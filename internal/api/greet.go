@@ -1,0 +1,78 @@
+package api
+
+// This file is the server's side of package clientwire.
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/state"
+)
+
+const greetMethod admin.Method[clientwire.Greeting, clientwire.Welcome] = clientwire.Greet
+
+// A client is told of every fit voter, and of so many read replicas in its zone and outside it.
+const nearReadReplicas, farReadReplicas = 8, 4
+
+func (s adminService) greet(ctx context.Context, greeting clientwire.Greeting) (welcome clientwire.Welcome, err error) {
+	if greeting.Discover {
+		cards, _ := s.replica.Census().All(ctx) // with none, the client keeps those that it has
+		welcome.Replicas = drawReplicas(cards, greeting.Zone)
+	}
+	if s.replica.Migration().Active() {
+		return welcome, nil
+	}
+	view := s.replica.PinLocal()
+	defer view.Release()
+	welcome.Anchor, err = state.AnchorOf(view)
+	return welcome, err
+}
+
+// drawReplicas gives each client a choice of its own, which spreads a fleet over the read replicas.
+func drawReplicas(cards []census.Card, zone string) (drawn []clientwire.Replica) {
+	near, far := nearReadReplicas, farReadReplicas
+	for _, i := range rand.Perm(len(cards)) {
+		card := &cards[i]
+		switch {
+		case !card.Fit || card.Stopping || len(card.Prefixes) > 0:
+			continue
+		case !card.ReadReplica:
+		case card.Zone == zone && near > 0:
+			near--
+		case card.Zone != zone && far > 0:
+			far--
+		default:
+			continue
+		}
+		drawn = append(drawn, clientwire.Replica{URLs: card.ClientURLs, Zone: card.Zone, ReadReplica: card.ReadReplica})
+	}
+	return drawn
+}
+
+// withID is for an inline handler. It makes a command of a simple write that may end in an ID, or returns nil.
+func withID(encode func(state.Credential, []byte) state.Command, c state.Credential, encoded []byte) state.Command {
+	request, id := clientwire.Detach(encoded)
+	command := encode(c, request)
+	if command == nil || id == nil {
+		return command
+	}
+	return command.WithID(id)
+}
+
+// commitRequest is the usual [committer]. It takes the ID out of a decoded write that has one.
+func (s *server) commitRequest(ctx context.Context, c state.Credential, request proto.Message) (proto.Message, error) {
+	others, id := clientwire.Detach(request.ProtoReflect().GetUnknown())
+	if id == nil {
+		return s.replica.Requests().Commit(ctx, c, request)
+	}
+	if s.replica.Migration().Active() { // etcd would carry it out, and ignore the ID
+		return nil, clientwire.ErrForgotten
+	}
+	request.ProtoReflect().SetUnknown(others)
+	return s.replica.Requests().CommitWithID(ctx, c, request, id)
+}

@@ -1,0 +1,29 @@
+package clientwire
+
+// Greet is the admin call with which a client gets an anchor, and learns of the other replicas. Any user may make it.
+// As in all admin calls, each message is a google.protobuf.BytesValue that holds JSON.
+const (
+	Greet     = "Greet"
+	GreetPath = "/swapline.Admin/" + Greet
+)
+
+// A Greeting is the request of [Greet].
+type Greeting struct {
+	// Discover asks for replicas, with those of Zone first.
+	Discover bool   `json:"discover,omitempty"`
+	Zone     string `json:"zone,omitempty"`
+}
+
+// A Welcome is the reply.
+type Welcome struct {
+	// Anchor is zero while the cluster takes no IDs: below cluster version 6, and before a migration's cut.
+	Anchor   Anchor    `json:"anchor,omitzero"`
+	Replicas []Replica `json:"replicas,omitempty"`
+}
+
+// A Replica is a fit voter, or a fit read replica that holds all the keys.
+type Replica struct {
+	URLs        []string `json:"urls"`
+	Zone        string   `json:"zone,omitempty"`
+	ReadReplica bool     `json:"readReplica,omitempty"`
+}
