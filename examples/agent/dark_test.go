@@ -24,12 +24,8 @@ func TestAFleetKeepsItsLeasesWhenAReplicaGoesDark(t *testing.T) {
 	operator := clustertest.Client(t, clientv3.Config{Endpoints: c.Endpoints()[1:]})
 	ended := make(chan error, agents)
 	for i := range agents {
-		client, err := clientv3.New(settings(c.Endpoints()))
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer client.Close()
-		go func() { ended <- run(ctx, client, fmt.Sprint(i)) }()
+		own := newClient(t, c)
+		go func() { ended <- run(ctx, own, fmt.Sprint(i), "") }()
 	}
 	// await waits until every agent has reported a configuration, and has renewed its lease since a time.
 	await := func(config string, since time.Time) {
@@ -47,7 +43,8 @@ func TestAFleetKeepsItsLeasesWhenAReplicaGoesDark(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				if age := time.Duration(leaseSeconds-lease.TTL) * time.Second; age > time.Since(since) || !strings.HasSuffix(string(kv.Value), "="+config) {
+				age := leaseTTL - time.Duration(lease.TTL)*time.Second
+				if age > time.Since(since) || !strings.HasSuffix(string(kv.Value), "="+config) {
 					return fmt.Errorf("%s says %q, and renewed %v ago", kv.Key, kv.Value, age)
 				}
 			}

@@ -9,13 +9,23 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
+func newClient(t *testing.T, c *cluster.Cluster) *client.Client {
+	own, err := client.New(client.Config{Endpoints: c.Endpoints(), TLS: c.ClientTLS()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = own.Close() })
+	return own
+}
+
 func TestASuccessorTakesOverAndFencesTheFirstAgent(t *testing.T) {
-	c := clustertest.Start(t, cluster.Options{Size: 1})
-	client := clustertest.Client(t, clientv3.Config{Endpoints: c.Endpoints()})
+	c := clustertest.Start(t, cluster.Options{Size: 1, TLS: true, MutualTLS: true})
+	own := newClient(t, c)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	must := func(_ any, err error) {
@@ -24,43 +34,36 @@ func TestASuccessorTakesOverAndFencesTheFirstAgent(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	// configure sets the configuration, waits for its report, and returns the agent that made it.
-	configure := func(config string) agent {
+	// configure sets the configuration, waits for its report, and returns who made that.
+	configure := func(config string) (token int64, lease clientv3.LeaseID) {
 		t.Helper()
-		must(client.Put(ctx, "/config/web", config))
-		a := agent{client: client, name: "web"}
+		must(own.Put(ctx, "/config/web", config))
 		must(nil, cluster.Poll(ctx, func() error {
-			got, err := client.Get(ctx, "/status/web")
+			got, err := own.Get(ctx, "/status/web")
 			if err != nil || got.Count == 0 {
 				return errors.Join(err, errors.New("no report"))
 			}
-			a.lease = clientv3.LeaseID(got.Kvs[0].Lease)
-			a.claim = fmt.Sprintf("/owner/web/%x", a.lease)
-			_, err = fmt.Sscanf(string(got.Kvs[0].Value), "token=%d config="+config, &a.token)
+			lease = clientv3.LeaseID(got.Kvs[0].Lease)
+			_, err = fmt.Sscanf(string(got.Kvs[0].Value), "token=%d config="+config, &token)
 			return err
 		}))
-		return a
+		return token, lease
 	}
 
-	ended := make(chan error, 2)
-	go func() { ended <- run(ctx, client, "web") }()
-	first := configure("one")
-	go func() { ended <- run(ctx, client, "web") }()
+	ended, dir := make(chan error, 2), t.TempDir()
+	go func() { ended <- run(ctx, own, "web", dir) }()
+	first, lease := configure("one")
+	go func() { ended <- run(ctx, own, "web", "") }()
 	must(nil, c.Node(0).Restart())
-	must(nil, c.WaitHealthy(ctx))
-	must(client.Get(ctx, "reconnected"))
-	if again := configure("two"); again.token != first.token {
-		t.Fatalf("the owner changed from token %d to %d across a restart", first.token, again.token)
+	if again, _ := configure("two"); again != first {
+		t.Fatalf("the owner changed from token %d to %d across a restart", first, again)
 	}
 
-	must(client.Revoke(ctx, first.lease))
-	if second := configure("three"); second.token <= first.token {
-		t.Errorf("token %d follows %d", second.token, first.token)
+	must(own.Revoke(ctx, lease))
+	if second, _ := configure("three"); second <= first {
+		t.Errorf("token %d follows %d", second, first)
 	}
-	if err := first.apply(ctx, []byte("stale")); !errors.Is(err, errFenced) {
-		t.Errorf("a stale report gave %v", err)
-	}
-	if err := <-ended; !errors.Is(err, errFenced) {
+	if err := <-ended; !errors.Is(err, client.ErrLeaseLost) {
 		t.Errorf("the first agent ended with %v", err)
 	}
 	cancel()

@@ -1,0 +1,137 @@
+package client
+
+// This file chooses among the endpoints by dialling them: the best first, and the next when that fails or is slow.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A dialRace is the dials of one round.
+type dialRace struct {
+	pool    *pool
+	results chan dialResult
+	// waiting have not been dialled yet, and refused have failed.
+	waiting, refused []candidate
+	running          int
+	zones            []string // of those that have been dialled
+}
+
+type dialResult struct {
+	candidate
+	link *link
+	err  error
+}
+
+// dialFirst returns a link to the first candidate that serves or, failing that, to one that at least answers.
+func (p *pool) dialFirst(candidates []candidate) (*link, error) {
+	ctx, cancel := context.WithCancel(p.life)
+	defer cancel()
+	race := dialRace{pool: p, results: make(chan dialResult), waiting: candidates}
+	var best *link
+	failures := map[string]error{}
+	stagger := dialStagger
+	for race.start(ctx, false); race.running > 0; {
+		select {
+		case r := <-race.results:
+			race.running--
+			best = better(best, r.link)
+			if best != nil && best.serving {
+				return best, nil
+			}
+			if r.err != nil {
+				race.refused = append(race.refused, r.candidate)
+				failures[r.address] = r.err
+			}
+			race.start(ctx, false)
+		case <-ctx.Done():
+			return nil, ErrClosed // which has closed every link
+		case <-time.After(stagger):
+			if len(race.waiting) == 0 && best != nil {
+				return best, nil
+			}
+			if len(race.waiting) == 0 && stagger == longestRedial { // one may be back before a dark one's dial has ended
+				race.waiting, race.refused = race.refused, nil
+			}
+			stagger = min(2*stagger, longestRedial)
+			race.start(ctx, true)
+		}
+	}
+	if best != nil {
+		return best, nil
+	}
+	return nil, errors.Join(slices.Collect(maps.Values(failures))...)
+}
+
+// start dials the next candidate, if there is one.
+// After a slow dial it tries another zone, since the first may be dark.
+func (r *dialRace) start(ctx context.Context, afterSlow bool) {
+	if len(r.waiting) == 0 {
+		return
+	}
+	next := 0
+	if afterSlow {
+		next = max(0, slices.IndexFunc(r.waiting, func(c candidate) bool { return !slices.Contains(r.zones, c.zone) }))
+	}
+	go r.dial(ctx, r.waiting[next])
+	r.zones = append(r.zones, r.waiting[next].zone)
+	r.waiting = slices.Delete(r.waiting, next, next+1)
+	r.running++
+}
+
+func (r *dialRace) dial(ctx context.Context, c candidate) {
+	l, err := r.pool.dial(ctx, c.endpoint)
+	if err != nil {
+		err = fmt.Errorf("%s: %s", c.address, messageOf(err))
+	}
+	if l == nil || !l.serving {
+		r.pool.mu.Lock()
+		c.failed = time.Now()
+		r.pool.mu.Unlock()
+	}
+	select {
+	case r.results <- dialResult{c, l, err}:
+	case <-ctx.Done():
+		if l != nil {
+			l.close()
+		}
+	}
+}
+
+// better returns one of two links, which may be nil, and closes the other.
+func better(old, next *link) *link {
+	if old == nil || next != nil && next.serving {
+		old, next = next, old
+	}
+	if next != nil {
+		next.close()
+	}
+	return old
+}
+
+// improve moves to an endpoint of a better rank, if one serves.
+func (p *pool) improve() {
+	p.mu.Lock()
+	old := p.current
+	candidates := slices.DeleteFunc(p.candidates(), func(c candidate) bool {
+		return old == nil || !c.shunnedSince().IsZero() || c.rank(p.config.Zone) >= old.endpoint.rank(p.config.Zone)
+	})
+	p.mu.Unlock()
+	l, _ := p.dialFirst(candidates) // the present link will do
+	if l == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !l.serving || l.left.Err() != nil || p.current != old {
+		l.close()
+		return
+	}
+	p.links.Add(1)
+	p.current = l
+	p.retire(old)
+}

@@ -1,0 +1,144 @@
+package client
+
+// This file keeps the list of replicas, and says in which order they are dialled.
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/swapline/swapline/internal/clientwire"
+)
+
+// A place is where a replica listens.
+type place struct {
+	network, address string
+	secure           bool
+}
+
+func parsePlace(url string, haveTLS bool) (place, error) {
+	scheme, address, hasScheme := strings.Cut(url, "://")
+	if !hasScheme {
+		scheme, address = "", url
+	}
+	switch scheme {
+	case "unix", "unixs":
+		if address != "" {
+			return place{"unix", address, scheme == "unixs"}, nil
+		}
+	case "", "http", "https":
+		address = strings.TrimSuffix(address, "/")
+		if _, port, err := net.SplitHostPort(address); err == nil && port != "" && !strings.Contains(address, "/") {
+			return place{"tcp", address, scheme == "https" || scheme == "" && haveTLS}, nil
+		}
+	}
+	return place{}, fmt.Errorf("swapline: %q is not an endpoint: write http://HOST:PORT or https://HOST:PORT", url)
+}
+
+// An endpoint is a place and what is known of it. The pool's lock guards all but the place.
+type endpoint struct {
+	place
+	given bool // in the configuration
+	// lot orders endpoints of one rank. Each client draws its own, which spreads a fleet.
+	lot    uint32
+	failed time.Time
+	// replica is set once some replica has described it.
+	replica *clientwire.Replica
+}
+
+func newEndpoint(at place, given bool) *endpoint {
+	return &endpoint{place: at, given: given, lot: rand.Uint32()}
+}
+
+// A rank says how much an endpoint is liked. Lower is better.
+type rank int
+
+const (
+	nearReadReplica rank = iota
+	nearVoter
+	configured
+	far // it may be in another region, or out of this machine's reach
+)
+
+func (e *endpoint) rank(zone string) rank {
+	near := e.replica != nil && e.replica.Zone == zone
+	switch {
+	case near && e.replica.ReadReplica:
+		return nearReadReplica
+	case near && zone != "":
+		return nearVoter
+	case e.given:
+		return configured
+	}
+	return far
+}
+
+// shunnedSince is zero unless the endpoint has failed lately.
+func (e *endpoint) shunnedSince() time.Time {
+	if time.Since(e.failed) > shunTime {
+		return time.Time{}
+	}
+	return e.failed
+}
+
+// A candidate is an endpoint as it was when a round of dials began.
+type candidate struct {
+	*endpoint
+	zone string
+}
+
+// candidates returns the endpoints, best first. The one in use comes last. p.mu must be held.
+func (p *pool) candidates() []candidate {
+	sorted := slices.SortedFunc(slices.Values(p.endpoints), func(a, b *endpoint) int {
+		return cmp.Or(
+			cmp.Compare(p.uses(a), p.uses(b)),
+			a.shunnedSince().Compare(b.shunnedSince()),
+			cmp.Compare(a.rank(p.config.Zone), b.rank(p.config.Zone)),
+			cmp.Compare(a.lot, b.lot),
+		)
+	})
+	all := make([]candidate, len(sorted))
+	for i, e := range sorted {
+		all[i].endpoint = e
+		if e.replica != nil {
+			all[i].zone = e.replica.Zone
+		}
+	}
+	return all
+}
+
+func (p *pool) uses(e *endpoint) (links int) {
+	if p.current != nil && p.current.endpoint.place == e.place {
+		return 1
+	}
+	return 0
+}
+
+// learn replaces the discovered endpoints.
+func (p *pool) learn(replicas []clientwire.Replica) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := p.endpoints
+	p.endpoints = slices.DeleteFunc(slices.Clone(old), func(e *endpoint) bool { return !e.given })
+	secure := p.endpoints[0].secure
+	for i := range replicas {
+		for _, url := range replicas[i].URLs {
+			at, err := parsePlace(url, false)
+			if err != nil || at.secure != secure || at.network != "tcp" { // a replica's socket is on its own machine
+				continue
+			}
+			e := newEndpoint(at, false)
+			if known := slices.IndexFunc(old, func(e *endpoint) bool { return e.place == at }); known >= 0 {
+				e = old[known]
+			}
+			e.replica = &replicas[i]
+			if !p.config.NoDiscovery && !slices.Contains(p.endpoints, e) {
+				p.endpoints = append(p.endpoints, e)
+			}
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package client
+
+// This file gives each write its ID. Package clientwire explains them.
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/swapline/swapline/internal/clientwire"
+)
+
+var errTakesNoID = status.Error(codes.Unavailable, "swapline: the replica takes no write with an ID")
+
+// A slot serves one write at a time. The cluster keeps an entry for each, so they are reused.
+type slot struct {
+	name   [12]byte
+	number uint32
+}
+
+// slots are those that are free. The last to come back goes out first, which keeps the rest unused.
+type slots struct {
+	mu   sync.Mutex
+	free []slot
+}
+
+func (s *slots) take() (next slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.free) - 1; last >= 0 {
+		next, s.free = s.free[last], s.free[:last]
+	} else {
+		_, _ = rand.Read(next.name[:]) // it never fails
+	}
+	next.number++
+	return next
+}
+
+// put takes a slot back, even if its write is in doubt. Once the next is applied, no late copy of that one can be.
+func (s *slots) put(used slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if used.number < math.MaxUint32 {
+		s.free = append(s.free, used)
+	}
+}
+
+// copies counts the sends of one call that may take effect. They all have the same ID, or there is only one.
+type copies struct {
+	slot slot
+
+	mu     sync.Mutex
+	count  int
+	anchor clientwire.Anchor // zero if there is no ID
+}
+
+func (c *copies) state() (doubt, hasID bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.count > 0, c.anchor != clientwire.Anchor{}
+}
+
+func (c *copies) inDoubt() bool {
+	doubt, _ := c.state()
+	return doubt
+}
+
+// ruleOut notes that one copy has had no effect.
+func (c *copies) ruleOut() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count--
+}
+
+func (c *copies) addPlain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count++
+}
+
+// add returns the next copy of a write, for a replica that has given this anchor.
+// One that has given none would ignore an ID.
+func (c *copies) add(request proto.Message, anchor clientwire.Anchor) (_ proto.Message, hasID bool, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var none clientwire.Anchor
+	if c.count == 0 {
+		c.anchor = anchor
+	} else if c.anchor == none || anchor == none {
+		return nil, false, errTakesNoID
+	}
+	if anchor == none {
+		c.count++
+		return request, false, nil
+	}
+	const room = clientwire.IDBytes + 8
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 0, proto.Size(request)+room), request)
+	if err != nil {
+		return nil, false, status.Error(codes.InvalidArgument, err.Error())
+	}
+	id := clientwire.ID{Anchor: c.anchor, Slot: c.slot.name, Number: c.slot.number, Repeat: c.count > 0}
+	c.count++
+	carrier := new(emptypb.Empty) // which is marshalled as its unknown fields
+	carrier.ProtoReflect().SetUnknown(clientwire.Attach(encoded, id))
+	return carrier, true, nil
+}
+
+// An anchorCache has the last anchor that one link's replica gave.
+type anchorCache struct {
+	turn chan struct{}
+	last atomic.Pointer[datedAnchor]
+}
+
+type datedAnchor struct {
+	clientwire.Anchor
+	until time.Time
+}
+
+func (a *anchorCache) forget() { a.last.Store(nil) }
+
+func (a *anchorCache) fresh() (_ clientwire.Anchor, ok bool) {
+	last := a.last.Load()
+	if last == nil || time.Now().After(last.until) {
+		return clientwire.Anchor{}, false
+	}
+	return last.Anchor, true
+}
+
+// get asks with the credentials of whichever write needs it first.
+func (a *anchorCache) get(ctx context.Context, l *link) (clientwire.Anchor, error) {
+	if anchor, ok := a.fresh(); ok {
+		return anchor, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.left, cancel)()
+	select {
+	case a.turn <- struct{}{}:
+		defer func() { <-a.turn }()
+	case <-ctx.Done():
+		return clientwire.Anchor{}, status.FromContextError(ctx.Err()).Err()
+	}
+	if anchor, ok := a.fresh(); ok {
+		return anchor, nil
+	}
+	welcome, err := greet(ctx, l.conn, clientwire.Greeting{})
+	if err != nil {
+		return clientwire.Anchor{}, err
+	}
+	life := anchorLife
+	if welcome.Anchor == (clientwire.Anchor{}) {
+		life = noAnchorLife
+	}
+	a.last.Store(&datedAnchor{welcome.Anchor, time.Now().Add(life)})
+	return welcome.Anchor, nil
+}

@@ -1,0 +1,269 @@
+package client
+
+// A replica promises that no header of a whole response is ahead of a watcher's events. So each watcher
+// goes on at the next replica from the last such header, and its caller sees one unbroken stream.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// allWatchers is the ID on a progress notification for a whole stream, and on a refused watch.
+const allWatchers = -1
+
+const duplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
+
+// watches is the protocol of a watch stream. Watchers have IDs of their own towards
+// the replicas, since a caller's may be zero, which a request cannot ask for.
+type watches struct {
+	conn *Conn
+	// reopens is set if the caller is etcd's Go client, which opens a stream again that ends in Unavailable.
+	reopens bool
+
+	byOwnID, byCallersID map[int64]*watcher
+	lastOwnID, nextID    int64
+	// creating are those that this replica has yet to confirm, in order.
+	creating []*watcher
+	// wantsProgress is set once the caller has asked for any, and awaitsProgress until it has had some.
+	wantsProgress, awaitsProgress bool
+}
+
+type watcher struct {
+	id      int64                  // the caller's
+	request *pb.WatchCreateRequest // with the own ID
+	// present is from when it was asked for, and cluster from when the caller was told that it is created.
+	present present
+	cluster uint64
+	// reached is the revision up to which the caller has had everything, or zero while that is before the start.
+	reached int64
+
+	created, cancelled, duplicate bool
+	// fragments are held until the last has come, since another replica may cut them differently.
+	fragments []proto.Message
+}
+
+func (s stream) watch() *movingStream {
+	w := &watches{conn: s.conn, byOwnID: map[int64]*watcher{}, byCallersID: map[int64]*watcher{}}
+	w.reopens = hasHeader(s.ctx, rpctypes.MetadataClientAPIVersionKey)
+	if !w.reopens {
+		s.ctx = asGoClient(s.ctx)
+	}
+	return s.move(w, max(s.conn.pool.config.IdleProbe*9/10, progressEvery)) // so that the answer spares the probe
+}
+
+func (*watches) newReply() proto.Message { return new(pb.WatchResponse) }
+func (s *watches) unanswered() int       { return len(s.creating) }
+func (s *watches) idle() bool            { return len(s.byOwnID) == 0 }
+
+// tick asks for progress. Otherwise a quiet watcher would go on from a revision that was compacted long ago.
+func (s *watches) tick() proto.Message {
+	if s.idle() {
+		return nil
+	}
+	return progressRequest()
+}
+
+func progressRequest() *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}
+}
+
+func createRequest(create *pb.WatchCreateRequest) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+}
+
+func (w *watcher) cancelRequest() *pb.WatchRequest {
+	cancel := &pb.WatchCancelRequest{WatchId: w.request.WatchId}
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: cancel}}
+}
+
+func (s *watches) ask(message proto.Message) (proto.Message, error) {
+	request, ok := message.(*pb.WatchRequest)
+	switch {
+	case !ok:
+		return nil, errWrongMessage
+	case request.GetCreateRequest() != nil:
+		return createRequest(s.add(request.GetCreateRequest()).request), nil
+	case request.GetProgressRequest() != nil:
+		s.wantsProgress, s.awaitsProgress = true, true
+		return progressRequest(), nil
+	case request.GetCancelRequest() != nil:
+		if w := s.byCallersID[request.GetCancelRequest().WatchId]; w != nil {
+			w.cancelled = true
+			delete(s.byCallersID, w.id)
+			return w.cancelRequest(), nil
+		}
+	}
+	return nil, nil
+}
+
+func (s *watches) add(create *pb.WatchCreateRequest) *watcher {
+	w := &watcher{id: create.WatchId, request: proto.CloneOf(create), present: s.conn.present()}
+	switch {
+	case w.id == 0: // the lowest that has not been given out, as in etcd
+		for s.byCallersID[s.nextID] != nil {
+			s.nextID++
+		}
+		w.id = s.nextID
+		s.nextID++
+		s.byCallersID[w.id] = w
+	case s.byCallersID[w.id] != nil:
+		// Refusals must keep their place among the answers. So it asks for an empty range, which is always refused.
+		w.duplicate, w.request = true, &pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")}
+	default:
+		s.byCallersID[w.id] = w
+	}
+	s.lastOwnID++
+	w.request.WatchId = s.lastOwnID
+	s.byOwnID[s.lastOwnID] = w
+	s.creating = append(s.creating, w)
+	return w
+}
+
+func (s *watches) remove(w *watcher) {
+	delete(s.byOwnID, w.request.WatchId)
+	if s.byCallersID[w.id] == w {
+		delete(s.byCallersID, w.id)
+	}
+}
+
+func (s *watches) resume() (requests []proto.Message) {
+	s.creating = nil
+	for _, id := range slices.Sorted(maps.Keys(s.byOwnID)) {
+		w := s.byOwnID[id]
+		w.fragments = nil
+		create := proto.CloneOf(w.request)
+		if w.reached > 0 {
+			create.StartRevision = max(create.StartRevision, w.reached+1)
+		}
+		s.creating = append(s.creating, w)
+		requests = append(requests, createRequest(create))
+		if w.cancelled {
+			requests = append(requests, w.cancelRequest())
+		}
+	}
+	if s.awaitsProgress {
+		requests = append(requests, progressRequest())
+	}
+	return requests
+}
+
+func (s *watches) answer(message proto.Message) (deliver []proto.Message, send proto.Message, _ error) {
+	reply := message.(*pb.WatchResponse)
+	w := s.byOwnID[reply.WatchId]
+	switch {
+	case reply.Created && len(s.creating) > 0:
+		return s.confirm(w, reply)
+	case reply.WatchId == allWatchers:
+		return s.progress(reply), nil, nil
+	case w == nil:
+		return nil, nil, nil
+	}
+	reply.WatchId = w.id
+	if reply.Canceled {
+		s.remove(w)
+		return []proto.Message{reply}, nil, nil
+	}
+	return s.events(w, reply), nil, nil
+}
+
+// confirm takes the answer to a create. w is nil if that is a refusal, which names no watcher.
+func (s *watches) confirm(w *watcher, reply *pb.WatchResponse) (deliver []proto.Message, send proto.Message, _ error) {
+	place := max(slices.Index(s.creating, w), 0)
+	w = s.creating[place]
+	copy(s.creating[1:], s.creating[:place])
+	s.creating = s.creating[1:]
+	if reply.WatchId != allWatchers {
+		reply.WatchId = w.id
+	}
+	switch {
+	case reply.Canceled && w.created:
+		return nil, nil, s.lostPermission(reply.CancelReason)
+	case reply.Canceled:
+		s.remove(w)
+		if w.duplicate {
+			reply.CancelReason = duplicateID
+		}
+	case !w.created:
+		w.created, w.cluster = true, reply.Header.GetClusterId()
+		if w.request.StartRevision == 0 {
+			if w.present.isAfter(reply.Header) { // this replica is behind the last
+				reply.Header.Revision = w.present.revision
+			}
+			w.reached = reply.Header.GetRevision()
+		}
+	case reply.Header.GetClusterId() != w.cluster: // after a restore, the same revisions may have other events
+		s.remove(w)
+		reply.Created, reply.Canceled, reply.CompactRevision = false, true, max(reply.Header.GetRevision(), 1)
+		return []proto.Message{reply}, w.cancelRequest(), nil
+	default:
+		return nil, nil, nil // the caller has been told by an earlier replica
+	}
+	return []proto.Message{reply}, nil, nil
+}
+
+// lostPermission ends the stream as a replica would. The Go client then logs in again, and asks for itself.
+func (s *watches) lostPermission(reason string) error {
+	if _, description, isStatus := strings.Cut(reason, " desc = "); isStatus {
+		reason = description
+	}
+	if s.reopens {
+		return status.Error(codes.Unavailable, "swapline: a watch was refused after a move: "+reason)
+	}
+	return status.Error(codes.PermissionDenied, reason)
+}
+
+// progress takes a notification for the whole stream, unless it is untrue of some watcher that the caller knows.
+func (s *watches) progress(reply *pb.WatchResponse) []proto.Message {
+	revision := reply.Header.GetRevision()
+	if slices.ContainsFunc(s.creating, func(w *watcher) bool { return w.created }) {
+		return nil
+	}
+	for _, w := range s.byOwnID {
+		if w.reached > revision {
+			return nil
+		}
+	}
+	for _, w := range s.byOwnID {
+		if w.created {
+			w.reached = revision
+		}
+	}
+	if !s.wantsProgress {
+		return nil
+	}
+	s.awaitsProgress = false
+	return []proto.Message{reply}
+}
+
+// events takes a response with events, or a notification for one watcher.
+func (s *watches) events(w *watcher, reply *pb.WatchResponse) []proto.Message {
+	notification := len(reply.Events) == 0
+	// A watch from now gets earlier events too, if it was created at a replica that is behind.
+	reply.Events = slices.DeleteFunc(reply.Events, func(e *mvccpb.Event) bool {
+		return e.Kv.GetModRevision() <= w.reached
+	})
+	switch {
+	case reply.Header.GetRevision() < w.reached, !notification && len(reply.Events) == 0:
+		return nil
+	case reply.Fragment:
+		w.fragments = append(w.fragments, reply)
+		return nil
+	}
+	w.reached = reply.Header.GetRevision()
+	if !notification {
+		w.reached = max(w.reached, reply.Events[len(reply.Events)-1].Kv.GetModRevision())
+	} else if !w.request.ProgressNotify && !s.reopens {
+		return nil // a replica sends one unasked before it moves a stream
+	}
+	whole := append(w.fragments, reply)
+	w.fragments = nil
+	return whole
+}

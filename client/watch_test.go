@@ -1,0 +1,104 @@
+package client
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A watchScript plays both ends of a watch stream.
+type watchScript struct {
+	*watches
+	t *testing.T
+}
+
+func newWatchScript(t *testing.T) watchScript {
+	return watchScript{&watches{conn: new(Conn), byOwnID: map[int64]*watcher{}, byCallersID: map[int64]*watcher{}}, t}
+}
+
+func (s watchScript) create(request *pb.WatchCreateRequest) (ownID int64) {
+	sent, _ := s.ask(createRequest(request))
+	return sent.(*pb.WatchRequest).GetCreateRequest().WatchId
+}
+
+func at(revision, id int64, events ...int64) *pb.WatchResponse {
+	reply := &pb.WatchResponse{Header: &pb.ResponseHeader{ClusterId: 1, Revision: revision}, WatchId: id}
+	for _, revision := range events {
+		reply.Events = append(reply.Events, &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: revision}})
+	}
+	return reply
+}
+
+func created(reply *pb.WatchResponse) *pb.WatchResponse {
+	reply.Created = true
+	return reply
+}
+
+func fragment(reply *pb.WatchResponse) *pb.WatchResponse {
+	reply.Fragment = true
+	return reply
+}
+
+func (s watchScript) gives(reply *pb.WatchResponse, want ...*pb.WatchResponse) {
+	s.t.Helper()
+	got, _, err := s.answer(reply)
+	if err != nil || len(got) != len(want) {
+		s.t.Fatalf("got %v and %v, want %v", got, err, want)
+	}
+	for i := range got {
+		if !proto.Equal(got[i], want[i]) {
+			s.t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func (s watchScript) movesFrom(revision int64) {
+	s.t.Helper()
+	if got := s.resume()[0].(*pb.WatchRequest).GetCreateRequest().StartRevision; got != revision {
+		s.t.Fatalf("it goes on from %d, want %d", got, revision)
+	}
+}
+
+func TestAWatchNeverGoesBackAtAReplicaThatIsBehind(t *testing.T) {
+	s := newWatchScript(t)
+	s.conn.show(at(20, 0).Header)
+	id := s.create(&pb.WatchCreateRequest{ProgressNotify: true})
+	_, _ = s.ask(progressRequest())
+	s.gives(created(at(10, id)), created(at(20, 0)))
+	s.gives(at(15, id, 15))
+	s.gives(at(16, id))
+	s.gives(at(17, allWatchers))
+	s.gives(at(22, id, 19, 21), at(22, 0, 21))
+	s.movesFrom(23)
+	s.gives(at(30, allWatchers)) // which does not speak for a watcher that the replica has yet to confirm
+	s.gives(created(at(22, id)))
+	s.gives(at(30, allWatchers), at(30, allWatchers))
+	s.movesFrom(31)
+}
+
+func TestAMoveInTheMiddleOfARevisionRepeatsNoFragment(t *testing.T) {
+	s := newWatchScript(t)
+	id := s.create(&pb.WatchCreateRequest{WatchId: 7, StartRevision: 5, Fragment: true})
+	s.gives(created(at(4, id)), created(at(4, 7)))
+	s.gives(fragment(at(5, id, 5)))
+	s.movesFrom(5)
+	s.gives(created(at(4, id)))
+	s.gives(fragment(at(5, id, 5, 5)))
+	s.gives(at(5, id, 5), fragment(at(5, 7, 5, 5)), at(5, 7, 5))
+}
+
+func TestWatchIDsAreGivenOutAndRefusedAsByAReplica(t *testing.T) {
+	s := newWatchScript(t)
+	named := s.create(&pb.WatchCreateRequest{WatchId: 1})
+	first, second := s.create(new(pb.WatchCreateRequest)), s.create(new(pb.WatchCreateRequest))
+	s.create(&pb.WatchCreateRequest{WatchId: 1})
+	s.gives(created(at(3, named)), created(at(3, 1)))
+	s.gives(created(at(3, first)), created(at(3, 0)))
+	s.gives(created(at(3, second)), created(at(3, 2)))
+	refusal, want := created(at(3, allWatchers)), created(at(3, allWatchers))
+	refusal.Canceled, want.Canceled, want.CancelReason = true, true, duplicateID
+	s.gives(refusal, want)
+	s.gives(at(4, named, 4), at(4, 1, 4))
+}
