@@ -24,6 +24,7 @@ type commandLine struct {
 	Serve    serveCommand    `cmd:"" help:"Run one replica. With no flags it is a one-replica store on loopback."`
 	Init     initCommand     `cmd:"" help:"Prepare one voter to create a new store, and print the store's ID."`
 	Host     hostCommand     `cmd:"" help:"Run and supervise this host's share of a layout of many replicas."`
+	Proxy    proxyCommand    `cmd:"" help:"Serve etcd's API on this machine, and ride out failures of replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Top      topCommand      `cmd:"" help:"Show the busiest users, addresses and prefixes."`
 	Access   accessCommand   `cmd:"" help:"Give roles to names by pattern, prefixes by name, and shut names out."`
