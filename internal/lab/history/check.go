@@ -28,6 +28,7 @@ func Check(h *History) *Report {
 	c.tracePresent()
 	c.checkWrites()
 	c.checkFates()
+	c.checkRoamers()
 	c.checkReplies()
 	c.checkRealTime()
 	c.checkNeverBack()

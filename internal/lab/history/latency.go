@@ -64,7 +64,7 @@ func (c *checker) absencesOf(node int) *absences {
 func (c *checker) checkLatency() {
 	nodes := map[int]*absences{}
 	for _, r := range c.Records {
-		if r.Txn == nil {
+		if r.Txn == nil || r.Node >= FirstRoamer { // which waits out what a replica would refuse
 			continue
 		}
 		if op, isRead := r.Txn.read(); !isRead || op.End != "" {

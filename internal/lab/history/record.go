@@ -38,6 +38,12 @@ const (
 // Recorder stands for the recording process itself in Record.Node.
 const Recorder = -1
 
+// FirstRoamer and above stand in Record.Node for clients that choose their own replica, and repeat their own calls.
+const FirstRoamer = 1 << 20
+
+// RoamerPatience is how long those wait for an answer. It outlasts any loss of the majority that a run brings about.
+const RoamerPatience = time.Minute
+
 // Record is one request with its reply, one watch response, or one interval.
 // Exactly one of the fields after Revision is set.
 type Record struct {

@@ -1,6 +1,10 @@
 package history
 
-import "slices"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
 // causes finds, for each revision in the model, the one request that made it.
 type causes struct {
@@ -42,6 +46,23 @@ func (c *checker) checkFates() {
 			if during && r.Node != f.Node && !slices.Contains(f.Fault.Also, r.Node) && r.Outcome == Unknown && r.Txn != nil && r.Txn.mayWrite() {
 				c.fail(KnownFate, r, "only node %d had failed", f.Node)
 			}
+		}
+	}
+}
+
+// checkRoamers requires each of their writes to end with a known outcome, whatever fails meanwhile.
+func (c *checker) checkRoamers() {
+	for _, r := range c.Records {
+		switch {
+		case r.Node < FirstRoamer || r.Txn == nil || !r.Txn.mayWrite() || r.Outcome == Refused:
+		case r.Outcome == OK:
+			c.Counts[RoamingWrites]++
+		case strings.HasPrefix(r.Error, "swapline: the write was applied, but "):
+			c.Counts[RoamingRepliesLost]++
+		case r.Return-r.Call > RoamerPatience-time.Second:
+			c.Counts[RoamingTimeouts]++
+		default:
+			c.fail(RepeatedWrites, r, "its client gave up before its deadline")
 		}
 	}
 }

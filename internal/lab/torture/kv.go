@@ -27,6 +27,10 @@ func (w *Workload) do(r *replica, req *request) *history.Record {
 	if req.OnlyCompares() || (len(req.If) == 0 && req.Then[0].Verb == history.Get) {
 		timeout = readTimeout
 	}
+	if r.index >= history.FirstRoamer {
+		timeout = history.RoamerPatience
+	}
+	req.Anonymous = req.Anonymous && !r.credentialed
 	var kv pb.KVClient = r
 	if req.Anonymous {
 		kv = pb.NewKVClient(r.bare)

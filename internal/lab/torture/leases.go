@@ -21,6 +21,7 @@ const (
 type holder struct {
 	*Workload
 	random *rand.Rand
+	among  []*replica
 	id     int64
 	ttl    int64
 	key    history.Span
@@ -28,9 +29,10 @@ type holder struct {
 
 // holdLeases takes one lease after another. Each has a key of its own, and a
 // second key that it takes over from the lease before.
-func (w *Workload) holdLeases(number int, random *rand.Rand) {
+func (w *Workload) holdLeases(number int, among []*replica, random *rand.Rand) {
 	for sleep(w.clients.ctx, 50*time.Millisecond) {
 		h := &holder{Workload: w, random: random, id: w.firstID + w.serial.Add(1), ttl: shortestTTL + random.Int64N(longestTTL-shortestTTL+1)}
+		h.among = among
 		h.key = history.Span{Key: fmt.Sprintf("%slease/%d/%d", w.prefix, number, h.id-w.firstID)}
 		if h.ask(h.anywhere(), history.Grant).Outcome != history.OK {
 			continue
@@ -66,7 +68,7 @@ func (w *Workload) raceExpiries(random *rand.Rand) {
 	}
 }
 
-func (h *holder) anywhere() *replica { return pick(h.random, h.replicas) }
+func (h *holder) anywhere() *replica { return pick(h.random, h.among) }
 
 func (h *holder) attach(keys ...history.Span) {
 	req := new(request)
