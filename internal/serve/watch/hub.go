@@ -67,9 +67,11 @@ type Options struct {
 	LostRevision int64
 	// ProgressInterval spaces periodic progress; zero means DefaultProgressInterval.
 	ProgressInterval time.Duration
-	Memory           *memory.Pool
-	Logger           *slog.Logger
-	Metrics          prometheus.Registerer
+	// OnlyAskedProgress spares idle watchers the progress of idle.go, unless they have asked for progress.
+	OnlyAskedProgress bool
+	Memory            *memory.Pool
+	Logger            *slog.Logger
+	Metrics           prometheus.Registerer
 }
 
 // A Hub holds all the watchers of one replica.
@@ -82,6 +84,7 @@ type Hub struct {
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	makingUp    atomic.Bool  // and is sending a backlog of them
 	behind      atomic.Int64 // watchers
+	seenFloor   atomic.Int64 // of the last view that was published
 	ledger      ledger
 	tails       tails
 	senders     senders
@@ -102,6 +105,7 @@ type Hub struct {
 	visited  int64   // where the last pass ended of those that go round the cohorts
 	passes   int
 	pacer    pacer
+	idle     idleRounds
 
 	dependents dependents
 	checked    checkpoint // every stream that is not doubted has been checked against it
@@ -137,6 +141,7 @@ func NewHub(opts Options) *Hub {
 // Publish takes the effects of the view that the applier has just published.
 // It never blocks, and the caller may reuse fx's slices.
 func (h *Hub) Publish(view *backend.View, fx state.Effects) {
+	h.noteFloor(view.Mark().Floor)
 	if fx.EventsOmitted {
 		h.Lender.changes.restart(h.opts.Pin)
 		h.inbox.put(func(w *work) { w.add(batch{view: view, omitted: true}) })
@@ -230,6 +235,7 @@ func (h *Hub) stop(cause error) {
 		h.evict(s, rpctypes.ErrGRPCStopped)
 		s.out.wait()
 	}
+	h.idle.end()
 	h.tails.pins.Close()
 	h.shelf.clear()
 	h.Lender.grace.end()

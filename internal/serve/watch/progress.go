@@ -111,11 +111,19 @@ func (h *Hub) outsideLimit() int64 {
 // reportProgress is the periodic one, for each watcher that has asked and is idle.
 func (h *Hub) reportProgress() {
 	for w := range h.all {
-		reached := min(w.cursor()-1, h.head())
-		level := w.current() || w.outside && w.cohort != nil && w.firstProgress <= reached
-		if w.wantsProgress && !w.heard && level && w.stream.out.length() < maxUnsent {
-			w.stream.reply(newResponse(w.id, reached))
+		if w.wantsProgress && !w.heard {
+			w.reportProgress()
 		}
 		w.heard = false
+	}
+}
+
+// reportProgress tells an idle watcher how far it has got, unless it is behind or its client is not reading.
+func (w *watcher) reportProgress() {
+	reached := min(w.cursor()-1, w.stream.hub.head())
+	level := w.current() || w.outside && w.cohort != nil && w.firstProgress <= reached
+	if level && w.stream.out.length() < maxUnsent {
+		w.lastProgress = reached
+		w.stream.reply(newResponse(w.id, reached))
 	}
 }

@@ -76,6 +76,11 @@ func (s *Stream) answer(requests []judgedRequest) {
 		}
 		s.push(message{rare: answered})
 	}
+	s.sendReplies()
+}
+
+// sendReplies queues what the stream has gathered since its replies were set.
+func (s *Stream) sendReplies() {
 	s.out.pushAll(s.replies, true)
 	s.replies = nil
 }

@@ -52,7 +52,7 @@ type Stream struct {
 	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of permissions
 	portion   portion
 	fed, slow bool             // the pacer may wait for it; and has done so in vain
-	replies   *messages        // to the bundle that is being answered
+	replies   *messages        // being gathered for one write, or nil
 	rights    auth.Permissions // as last checked; zero until a create has shown a valid credential
 	grantedBy uint64           // a log index whose state allowed the newest watcher
 	creates   int
@@ -89,6 +89,7 @@ type watcher struct {
 	// firstProgress is the lowest revision that progress may report: a client
 	// resumes from there, and must not be moved back before its start.
 	firstProgress int64
+	lastProgress  int64   // the revision of the last that it was sent for being idle
 	holder        *holder // nil while authentication is off
 }
 

@@ -28,6 +28,14 @@ const (
 	leastPause, longestPause = 2 * time.Millisecond, 20 * time.Millisecond
 )
 
+// For idle.go.
+const (
+	// A round of progress begins idleTime after a compaction, for the watchers that have heard nothing since that.
+	idleTime = 2 * time.Second
+	// idleStepGap is the time between two of its steps.
+	idleStepGap = 20 * time.Millisecond
+)
+
 // For lend.go.
 const (
 	// reportTries, reportPause apart, cover the moment between the applier's publishing a view and reporting it.
