@@ -105,6 +105,7 @@ func (s innerSink) SendPart(events [][]byte) error {
 }
 
 func (s innerSink) Offer([]watch.Response) int                  { return 0 }
+func (s innerSink) AwaitSent()                                  {}
 func (s innerSink) Begin(*pb.WatchResponse, int) error          { return nil }
 func (s innerSink) End(reason error)                            { s.stop(reason) }
 func (s innerSink) LogsInAgain() bool                           { return false }

@@ -139,6 +139,8 @@ func (s watchSink) Offer(responses []watch.Response) (sent int) {
 	return offer.Send()
 }
 
+func (s watchSink) AwaitSent() { s.call.AwaitSent() }
+
 func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
 	if size := watch.SizeOf(events); size > copiedEvents {
 		if err := s.Begin(response, size); err != nil {

@@ -71,6 +71,7 @@ type conn struct {
 	// Output.
 	out          *buffer // frames for the next write; nil between writes
 	waiting      []*pipe // have data and stream window, in turn order
+	awaitingLink int     // streams
 	window       int
 	streamWindow int
 	inTurn       bool // the poller will flush when its turn ends
@@ -169,7 +170,7 @@ const fairTurns = 8
 
 // stalled reports whether the connection has sat on queued bytes for a whole sweep, and it is not the server that owes it a turn.
 func (c *conn) stalled() bool {
-	return c.wasCharged && c.inTransit() && c.moved < minProgress && !c.onHold && !c.overdue()
+	return c.wasCharged && c.inTransit() && c.moved < minProgress && !c.onHold && c.awaitingLink == 0 && !c.overdue()
 }
 
 // overdue reports whether the connection is ready for a turn, and has had too few in this sweep to be judged by them.

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/rpc/uplink"
 )
 
 // An Offer gathers as many encoded messages as a stream can take without waiting, for one write.
@@ -11,6 +12,7 @@ type Offer struct {
 	buffer   *buffer
 	room     int
 	messages int
+	full     bool // a message found no room
 }
 
 // Offer begins one.
@@ -27,6 +29,13 @@ func (s *Stream) Offer() Offer {
 	return o
 }
 
+// AwaitSent returns once the stream has nothing queued, or has ended.
+func (s *Stream) AwaitSent() {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.awaitSent()
+}
+
 // Add copies a message that is in parts, or reports false if there is no room for it.
 func (o *Offer) Add(head []byte, rest [][]byte) bool {
 	size := len(head)
@@ -34,6 +43,7 @@ func (o *Offer) Add(head []byte, rest [][]byte) bool {
 		size += len(part)
 	}
 	if prefixSize+size > o.room {
+		o.full = true
 		return false
 	}
 	if o.buffer == nil {
@@ -48,14 +58,13 @@ func (o *Offer) Add(head []byte, rest [][]byte) bool {
 }
 
 // Send writes the messages, and returns how many there were. If the stream has ended, that is none.
+// From then on, all of the stream's output gives way on the machine's link.
 func (o *Offer) Send() (messages int) {
-	if o.messages == 0 {
-		return 0
-	}
 	s, c := o.stream, o.stream.conn
 	c.mu.Lock()
 	defer c.unlock()
-	if s.send(o.buffer, o.messages) != nil {
+	s.chooseLink(o.full || o.messages > 0 && len(o.buffer.bytes) >= uplink.LeastLarge)
+	if o.messages == 0 || s.send(o.buffer, o.messages) != nil {
 		return 0
 	}
 	if !c.inTurn {

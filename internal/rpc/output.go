@@ -84,10 +84,10 @@ func (c *conn) hasRoom() bool {
 func (c *conn) fill() {
 	for len(c.waiting) > 0 && c.hasRoom() {
 		s := c.waiting[0]
-		if s.window > 0 {
+		if s.window > 0 && s.linkAdmits(len(s.unsent)) {
 			s.unsent = s.unsent[s.writeData(s.unsent):]
 		}
-		if left := len(s.unsent); left > 0 && left <= nearlySent && s.window > 0 {
+		if left := len(s.unsent); left > 0 && left <= nearlySent && s.window > 0 && !s.link.waiting {
 			continue
 		}
 		c.waiting[0], c.waiting = nil, c.waiting[1:]

@@ -27,6 +27,7 @@ type pipe struct {
 	owed            int       // received, and not yet returned to the client's window
 	unsent          []byte    // the rest of one message
 	window          int
+	link            linkState
 	header, trailer metadata.MD
 	outcome         *status.Status // nil is OK
 
@@ -123,7 +124,7 @@ func (p *pipe) write(b *buffer) {
 // writeSome adds what it can of data to the next write, and returns the rest.
 func (p *pipe) writeSome(data []byte) []byte {
 	p.writeResponseHeaders()
-	for c := p.conn; len(data) > 0 && p.window > 0 && len(c.waiting) == 0 && c.hasRoom(); {
+	for c := p.conn; len(data) > 0 && p.window > 0 && len(c.waiting) == 0 && c.hasRoom() && p.linkAdmits(len(data)); {
 		data = data[p.writeData(data):]
 	}
 	return data
@@ -135,6 +136,7 @@ func (p *pipe) writeData(data []byte) int {
 	n := min(len(data), maxFrameSize, p.window, c.window)
 	c.answerProbeIfDue(n)
 	c.writeFrame(http2.FrameData, 0, p.id, data[:n])
+	p.link.admitted = max(p.link.admitted-n, 0)
 	p.window -= n
 	c.window -= n
 	c.ping.sent += n
@@ -165,7 +167,7 @@ func (p *pipe) growWindow(n int) bool {
 }
 
 func (p *pipe) joinQueue() {
-	if !p.inQueue && len(p.unsent) > 0 && p.window > 0 {
+	if !p.inQueue && len(p.unsent) > 0 && p.window > 0 && !p.link.waiting {
 		p.inQueue = true
 		p.conn.waiting = append(p.conn.waiting, p)
 	}

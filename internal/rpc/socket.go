@@ -35,6 +35,7 @@ type socket struct {
 	fd            descriptor
 	remote, local net.Addr
 	unsent        []byte
+	taken         int64   // by the kernel, in all
 	incoming      []byte  // ciphertext lent by the poller for one turn
 	gathered      *buffer // while it is set, Write only adds to it
 	err           error   // the first failure to send
@@ -59,6 +60,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	n := 0
 	if len(s.unsent) == 0 && s.err == nil {
 		n, s.err = s.fd.send(p)
+		s.taken += int64(n)
 	}
 	if s.err != nil {
 		return n, s.err
@@ -77,6 +79,7 @@ func (s *socket) retry() {
 	}
 	var n int
 	n, s.err = s.fd.send(s.unsent)
+	s.taken += int64(n)
 	if s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]; len(s.unsent) == 0 {
 		s.unsent = nil
 	}

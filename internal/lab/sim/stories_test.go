@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
@@ -133,6 +132,8 @@ func (o operator) saysEnded(m *machine, lease int64) bool {
 }
 
 // Each connection has the share that one of 4,000 has of a gigabit. Its window is HTTP/2's default, and less than a real socket holds.
+//
+// Promises: read-6.
 func TestReadsWaitAtMost500msOnALinkThatIsFullOfEvents(t *testing.T) {
 	const connections, share, window = 20, 32 << 10, 64 << 10
 	playStory(t, 0, func(o operator) {
@@ -178,10 +179,8 @@ func TestReadsWaitAtMost500msOnALinkThatIsFullOfEvents(t *testing.T) {
 		for _, conn := range conns[:3] {
 			longest = max(longest, read(conn))
 		}
-		var late error
 		if longest > 500*time.Millisecond {
-			late = fmt.Errorf("a read of one key took %v", longest)
+			o.must(fmt.Errorf("a read of one key took %v", longest))
 		}
-		knownbug.Fails(t, late)
 	})
 }

@@ -164,6 +164,7 @@ func (caller) Offer([]Response) int                        { return 0 }
 func (c caller) LogsInAgain() bool                         { return !c.simple }
 func (c caller) Resumes() bool                             { return !c.simple }
 func (c caller) HearsOnlyCompaction() bool                 { return false }
+func (caller) AwaitSent()                                  {}
 func (c caller) HearsRefusals() bool                       { return !c.simple }
 func (caller) AccountIn(pool *memory.Pool) *memory.Account { return pool.NewAccount() }
 func (c caller) Credential() state.Credential              { return c.credential }

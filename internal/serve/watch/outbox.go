@@ -144,11 +144,19 @@ func (o *outbox) serve(from *lane, scratch *[]Response) {
 }
 
 func (o *outbox) drain(ms *messages, rest messages) {
-	for scratch := []Response(nil); len(rest) > 0; rest = o.offer(rest[1:], &scratch) {
+	var scratch []Response
+	for len(rest) > 0 {
+		o.sink.AwaitSent()
+		refused := o.offer(rest, &scratch)
+		if len(refused) < len(rest) {
+			rest = refused
+			continue
+		}
 		if err := o.send(rest[0]); err != nil {
 			o.end(err)
 		}
 		o.release(rest[:1])
+		rest = rest[1:]
 	}
 	o.served(ms)
 }

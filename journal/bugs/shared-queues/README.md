@@ -12,7 +12,7 @@
 | [large-value-waits-over-500ms](large-value-waits-over-500ms.md) | A read of one large value waited 3 s | fixed |
 | [observe-escapes-the-rate-limit](observe-escapes-the-rate-limit.md) | Observe scanned a prefix for a user who was limited to no reads | fixed |
 | [probes-at-the-connection-limit](probes-at-the-connection-limit.md) | A full client port silenced the metrics port | fixed |
-| [reads-wait-behind-events](reads-wait-behind-events.md) | Reads wait over 500 ms on a link that is full of events | open |
+| [reads-wait-behind-events](reads-wait-behind-events.md) | Reads wait over 500 ms on a link that is full of events | fixed |
 | [request-waits-for-another-client](request-waits-for-another-client.md) | A request was left unread until another client sent something | fixed |
 | [slow-lists-hold-every-turn](slow-lists-hold-every-turn.md) | Slow lists held every turn of a lagging replica | fixed |
 | [many-outside-watches-silence-all](many-outside-watches-silence-all.md) | Many watches outside a partial replica's prefixes silenced them all | fixed |

@@ -1,0 +1,95 @@
+package uplink
+
+import "time"
+
+const (
+	// leastLargeWindow admits two full writes. leastSmallWindow must last until an acknowledgement that was put off.
+	leastLargeWindow, leastSmallWindow = 96 << 10, 1 << 20
+	// mostWindow fills 10 Gbit/s at a distance of 50 ms.
+	mostWindow = 64 << 20
+)
+
+const (
+	// delayedAck is how long Linux may put off acknowledging a small write.
+	delayedAck = 40 * time.Millisecond
+	// targetDelay is the queue that bulk output may keep on the link. It covers a few looks, so the link does not run dry.
+	targetDelay = 5 * time.Millisecond
+	// lookGap is the time between two looks at the connections.
+	lookGap = time.Millisecond
+	// ratePeriod is how long the link's rate is measured at a time. Each period leaves rateMemory of the best before it.
+	ratePeriod = 100 * time.Millisecond
+	rateMemory = 0.99
+	// longestSilence is how long a link of unknown rate may go without an acknowledgement.
+	longestSilence = 250 * time.Millisecond
+)
+
+// A finding is the result of one look. Its sizes are in bytes.
+type finding struct {
+	at     time.Time
+	passed int // since the last look
+	ahead  int // under way when the oldest write that is left was made
+	burst  int // written within the allowed time of the newest write
+	// oldest is the age of the first write that is left. roundTrip is on an empty link, for its connection or the last.
+	oldest, roundTrip time.Duration
+	wanted            bool // a write is waiting for room
+}
+
+// allowed is how long a write may take to be acknowledged.
+func (f finding) allowed() time.Duration { return f.roundTrip + f.slack() }
+
+// slack is the part of that which may be spent in a queue. A distant client needs more, as it is acknowledged in bursts.
+func (f finding) slack() time.Duration { return targetDelay + f.roundTrip/4 }
+
+// spare is the share of the slack that the oldest write has not used.
+func (f finding) spare() float64 { return 1 - float64(max(f.oldest-f.roundTrip, 0))/float64(f.slack()) }
+
+// A window decides how many bytes may be under way.
+type window struct {
+	bytes, least int
+	// rate is the best of late, in bytes a second.
+	rate        float64
+	periodBegan time.Time
+	periodBytes int
+	lastPassed  time.Time
+}
+
+// size is at least what the link is known to carry in targetDelay. A queue that
+// is longer despite that is somebody else's, and must not starve the events.
+func (w *window) size() int {
+	return min(max(w.bytes, int(w.rate*targetDelay.Seconds()), w.least), mostWindow)
+}
+
+// learn reports whether the writes that are left should be given up on.
+func (w *window) learn(f finding) (giveUp bool) {
+	w.measureRate(f)
+	if f.passed > 0 {
+		w.lastPassed = f.at
+	}
+	size := w.size()
+	switch {
+	case min(f.oldest, f.at.Sub(w.lastPassed)) > f.allowed()+w.longestGap():
+		// A full link keeps delivering. So these clients are gone, and there may be many more of them.
+		w.bytes = 2 * size
+		return true
+	case f.passed == 0:
+	case f.oldest > f.allowed():
+		w.bytes = min(size, int(float64(f.ahead)*f.allowed().Seconds()/f.oldest.Seconds())) // what would pass in the allowed time
+	case f.wanted && f.burst >= size/2: // a window that took long to fill has shown nothing
+		w.bytes = size + int(float64(min(f.passed, size))*f.spare())
+	}
+	return false
+}
+
+func (w *window) measureRate(f finding) {
+	w.periodBytes += f.passed
+	if period := f.at.Sub(w.periodBegan); period >= ratePeriod {
+		w.rate = max(rateMemory*w.rate, float64(w.periodBytes)/period.Seconds())
+		w.periodBegan, w.periodBytes = f.at, 0
+	}
+}
+
+// longestGap is the most that a full link takes from one acknowledgement to the next.
+func (w *window) longestGap() time.Duration {
+	seconds := min(2*leastLargeWindow/max(w.rate, 1), longestSilence.Seconds())
+	return time.Duration(seconds * float64(time.Second))
+}

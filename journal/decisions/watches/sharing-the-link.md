@@ -1,0 +1,3 @@
+# Sharing the link between events and replies
+
+**Status:** current.
