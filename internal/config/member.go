@@ -33,7 +33,7 @@ type Member struct {
 	InitialAdvertisePeerURLs    URLs          `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"Where other replicas can reach it (default: its entry in --initial-cluster, or where it listens)."`
 	ListenMetricsURLs           URLs          `name:"listen-metrics-urls" placeholder:"URLS" help:"More places to serve metrics, health checks and the status page, without the store."`
 	WatchProgressNotifyInterval time.Duration `default:"10m" help:"How often an idle watch that asked for it is told the revision."`
-	IdleWatchProgress           bool          `default:"true" help:"After a compaction, tell idle watches of etcd's Go client the revision, though they have not asked for it."`
+	IdleWatchProgress           bool          `default:"true" help:"Send Go's idle watches progress after a compaction."`
 	BalanceWatches              bool          `default:"true" help:"Move some watch streams of etcd's Go client elsewhere while this replica has more than its share."`
 
 	PeerPortUnnamed bool `kong:"-"` // ListenPeerURLs is the default

@@ -3,12 +3,12 @@
 // A reply cannot pass bytes that the kernel already has. Hundreds of connections that each hand over
 // their backlog of events make a queue of tens of megabytes, and reads and raft's messages wait in it.
 //
-// So all connections share one window: the bulk bytes that may be on their way. It is sized to keep the link's
-// queue at about [targetDelay]. Nobody states the link's rate. The queue is measured by how long writes take to be
-// acknowledged, so it includes whatever else the machine sends. The backlog then waits in the process, where replies pass it.
+// So all connections share one window: the bulk bytes that may be on their way. The backlog then waits in the process,
+// where replies pass it. The window is sized to keep the link's queue at about [targetDelay]. Nobody states the link's
+// rate. The queue is measured by how long writes take to be acknowledged, so it includes all that the machine sends.
 //
 // A client that is slow, distant or gone must not pass for a full link, or it would hold up all the others.
-// The link keeps packets in order, so a write counts as past it once any later write, on any connection, is acknowledged.
+// The link keeps packets in order, so a write counts as past it once a later one, on any connection, is acknowledged.
 package uplink
 
 import (

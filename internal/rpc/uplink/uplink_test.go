@@ -102,7 +102,8 @@ type crowd struct {
 	stuck             bool
 }
 
-// play runs the crowds for some seconds. It returns the longest queue, and the share of the wire's rate that the last crowd got in the last second.
+// play runs the crowds for some seconds.
+// It returns the longest queue, and the share of the wire's rate that the last crowd got in the last second.
 func play(w *wire, seconds int, crowds ...crowd) (longest time.Duration, share float64) {
 	until := time.Now().Add(time.Duration(seconds) * time.Second)
 	var running sync.WaitGroup
@@ -110,7 +111,8 @@ func play(w *wire, seconds int, crowds ...crowd) (longest time.Duration, share f
 	for _, kind := range crowds {
 		last = nil
 		for range kind.count {
-			c := &client{wire: w, roundTrip: kind.roundTrip, lateBy: kind.lateBy, stuck: kind.stuck, turn: make(chan struct{}, 1)}
+			c := &client{wire: w, roundTrip: kind.roundTrip, lateBy: kind.lateBy, stuck: kind.stuck}
+			c.turn = make(chan struct{}, 1)
 			last = append(last, c)
 			running.Go(func() { c.run(until) })
 		}
@@ -201,7 +203,7 @@ func TestACrowdOfSmallWritesKeepsTheQueueShortHoweverItIsAcknowledged(t *testing
 		synctest.Test(t, func(t *testing.T) {
 			w := &wire{link: ForSmallWrites(), rate: 50e6, writeBytes: 8 << 10}
 			if longest, share := play(w, 2, crowd{count: 500, lateBy: lateBy}); longest > 100*time.Millisecond || share < 0.9 {
-				t.Errorf("with acknowledgements %v late, the queue reached %v, and the crowd got %.2f of the rate", lateBy, longest, share)
+				t.Errorf("%v late: the queue reached %v, and the crowd got %.2f of the rate", lateBy, longest, share)
 			}
 		})
 	}

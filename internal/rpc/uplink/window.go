@@ -37,7 +37,7 @@ type finding struct {
 // allowed is how long a write may take to be acknowledged.
 func (f finding) allowed() time.Duration { return f.roundTrip + f.slack() }
 
-// slack is the part of that which may be spent in a queue. A distant client needs more, as it is acknowledged in bursts.
+// slack is the part of that which may be spent in a queue. A distant client needs more, for its bursts.
 func (f finding) slack() time.Duration { return targetDelay + f.roundTrip/4 }
 
 // spare is the share of the slack that the oldest write has not used.
@@ -73,7 +73,8 @@ func (w *window) learn(f finding) (giveUp bool) {
 		return true
 	case f.passed == 0:
 	case f.oldest > f.allowed():
-		w.bytes = min(size, int(float64(f.ahead)*f.allowed().Seconds()/f.oldest.Seconds())) // what would pass in the allowed time
+		bytesPerSecond := float64(f.ahead) / f.oldest.Seconds()
+		w.bytes = min(size, int(bytesPerSecond*f.allowed().Seconds()))
 	case f.wanted && f.burst >= size/2: // a window that took long to fill has shown nothing
 		w.bytes = size + int(float64(min(f.passed, size))*f.spare())
 	}

@@ -25,9 +25,10 @@ type loan struct {
 	from source
 	err  error
 
-	head int64 // the hub's, afterwards
-	news bool  // the peer had events
-	more bool  // and has more already
+	head  int64         // the hub's, afterwards
+	pause time.Duration // before the next loan
+	news  bool          // the peer had events
+	more  bool          // and has more already
 }
 
 // A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
@@ -67,7 +68,7 @@ func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
 	for o.more {
 		o = l.serve(h.wantParked(o.next+1), serveHead)
 	}
-	h.await(func() { l.head = h.head() })
+	h.await(func() { l.head, l.pause = h.head(), max(h.lentPause, borrowPause) })
 	return l, l.err
 }
 
@@ -224,6 +225,7 @@ func (h *Hub) advanceFromShelf() bool {
 	}
 	d := delivery{hub: h, cohort: h.current, paced: true}
 	d.finish(d.offerShelf(h.current.next, math.MaxInt64, neverEnough))
+	h.lentPause = d.pause()
 	return true
 }
 

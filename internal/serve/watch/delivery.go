@@ -2,9 +2,11 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -45,8 +47,8 @@ type delivery struct {
 	held   int      // their bytes
 	due    bool     // no further revision should join
 
-	bytes, responses, streams int // in all
-	moved                     int // watchers, from one cohort to another
+	bytes, events, responses, streams int // in all
+	moved                             int // watchers, from one cohort to another
 }
 
 // full reports whether a pass should stop. The cohorts ahead get one that starts where they are.
@@ -250,10 +252,22 @@ func (d *delivery) handOutToCrowds(feeds []*feed, end int64) {
 
 func (d *delivery) send(out *handout) {
 	d.responses, d.streams = d.responses+out.responses, d.streams+len(out.streams)
+	d.events += out.events
 	out.send()
 	for i := 0; d.paced && i < len(out.streams); i++ {
 		d.hub.pacer.feed(out.streams[i])
 	}
+}
+
+// pause returns how long events should gather after this delivery, so that the next takes fewer writes for them.
+func (d *delivery) pause() time.Duration {
+	busy := float64(cores.Linger()) / float64(cores.MostLinger)
+	usual := time.Duration(busy * float64(min(time.Duration(d.streams)*pausePerStream, longestPause)))
+	if !cores.Short(time.Now()) {
+		return usual
+	}
+	gathering := min(d.streams, d.events-d.streams) // streams that each get a lone event would gain nothing
+	return max(usual, min(time.Duration(gathering)*shortagePausePerStream, longestShortagePause))
 }
 
 // finish hands out the rest. After a failure there may be gaps, so every stream ends instead.

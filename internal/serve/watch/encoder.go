@@ -11,7 +11,7 @@ import (
 // An encoder writes events as they appear inside a WatchResponse, and keeps its first error.
 type encoder struct {
 	reader backend.Reader // holds the events' previous versions
-	events state.EventEncoder
+	writer state.EventEncoder
 
 	// Or else an excerpt has them encoded.
 	lent   *excerpt
@@ -35,7 +35,7 @@ func (e *encoder) measure(event state.Event, withPrevious bool) int {
 	if withPrevious {
 		previousIn = e.reader
 	}
-	size, err := e.events.Measure(event, previousIn)
+	size, err := e.writer.Measure(event, previousIn)
 	e.fail(err)
 	return size
 }
@@ -44,7 +44,7 @@ func (e *encoder) appendMeasured(b []byte) []byte {
 	if e.lent != nil {
 		return append(b, e.copied...)
 	}
-	return e.events.Append(b)
+	return e.writer.Append(b)
 }
 
 func (e *encoder) fail(err error) { e.err = cmp.Or(e.err, err) }

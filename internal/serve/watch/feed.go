@@ -52,6 +52,9 @@ func (f *feed) release() {
 // membersAhead is how many watchers are fetched from memory before their turn.
 const membersAhead = 24
 
+// prefetchedBytes of a run are fetched ahead. The processor follows a longer one by itself.
+const prefetchedBytes = 1 << 10
+
 // prefetchAfter has the members of the feeds after the first on their way from memory, in two steps.
 func prefetchAfter(feeds []*feed) {
 	if len(feeds) > 4 && len(feeds[4].group.members) > 0 {
@@ -120,7 +123,7 @@ func (r run) size() int {
 }
 
 // pack makes a parcel of the runs in [first, past).
-func (f *feed) compressExcerpt(first, past int, l *ledger) *parcel {
+func (f *feed) pack(first, past int, l *ledger) *parcel {
 	p := &parcel{first: first, past: past, ledger: l}
 	p.runs, p.chunks = p.oneRun[:0], p.oneChunk[:0]
 	var last *chunk
@@ -164,6 +167,15 @@ func (p *parcel) seal() {
 	if p != nil {
 		p.holders.Store(int32(p.takers))
 	}
+}
+
+// prefetch has the events on their way from the processor that encoded them, and returns their size.
+func (p *parcel) prefetch() (bytes int) {
+	for _, run := range p.runs {
+		memory.PrefetchBytes(run[:min(len(run), prefetchedBytes)])
+		bytes += len(run)
+	}
+	return bytes
 }
 
 // own is about what the parcel takes besides its chunks.

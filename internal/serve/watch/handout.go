@@ -65,7 +65,7 @@ func (o *handout) share(f *feed, members []*watcher) {
 		}
 		if p == nil || p.first != first || p.past != past {
 			p.seal()
-			p = f.compressExcerpt(first, past, &o.hub.ledger)
+			p = f.pack(first, past, &o.hub.ledger)
 		}
 		if m.parcel = p; p != to.last {
 			m.bytes, to.last, to.begun = m.bytes+p.size, p, f.runs[past-1].revision

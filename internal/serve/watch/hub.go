@@ -105,7 +105,9 @@ type Hub struct {
 	visited  int64   // where the last pass ended of those that go round the cohorts
 	passes   int
 	pacer    pacer
-	idle     idleRounds
+	// lentPause is the pause that the last delivery of borrowed events called for.
+	lentPause time.Duration
+	idle      idleRounds
 
 	dependents dependents
 	checked    checkpoint // every stream that is not doubted has been checked against it
@@ -269,8 +271,7 @@ func (h *Hub) advance(batches []batch) {
 		}
 	}
 	d.finish(next)
-	busy := float64(cores.Linger()) / float64(cores.MostLinger)
-	if pause := time.Duration(busy * float64(min(time.Duration(d.streams)*pausePerStream, longestPause))); pause >= leastPause {
+	if pause := d.pause(); pause >= leastPause {
 		h.inbox.hold(pause)
 	}
 }

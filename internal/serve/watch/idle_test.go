@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ func (f *fixture) compactAndWait(revision int64) {
 	time.Sleep(roundTime)
 }
 
-// progress returns the last revision that each watcher has been sent progress at since the last call, and how many notifications there were.
+// progress takes the waiting notifications. It returns the revision of the last for each watcher, and their number.
 func (c *client) progress() (told map[int64]int64, count int) {
 	c.t.Helper()
 	told = map[int64]int64{}
@@ -122,7 +123,8 @@ func TestAWatcherThatIsBehindIsToldOfNoRevisionThatItHasYetToHear(t *testing.T) 
 		first := f.Do(put("other", "v")).Revision
 		var events []string
 		for range 100 {
-			events = append(events, fmt.Sprint(f.Do(put("a", string(make([]byte, chunkBytes)))).Revision, " PUT a=", string(make([]byte, 8))))
+			revision := f.Do(put("a", strings.Repeat("v", chunkBytes))).Revision
+			events = append(events, fmt.Sprint(revision, " PUT a=vvvvvvvv"))
 		}
 		f.compactAndWait(first)
 		c.expect(events...)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -23,8 +24,8 @@ const (
 	maxUnsent   = 4096
 )
 
-// offeredAtOnce is more small responses than one write takes.
-const offeredAtOnce = 256
+// One write takes no more than offeredAtOnce small responses, nor offeredBytes of events.
+const offeredAtOnce, offeredBytes = 256, 64 << 10
 
 // An outbox is the only part of a stream that the hub shares with another goroutine.
 type outbox struct {
@@ -185,9 +186,19 @@ func (o *outbox) offer(ms messages, scratch *[]Response) (rest messages) {
 }
 
 func (o *outbox) offerSome(ms messages, scratch *[]Response) (done int) {
-	responses := (*scratch)[:0]
-	for _, m := range ms {
+	responses, bytes := (*scratch)[:0], 0
+	for _, m := range ms[:min(len(ms), membersAhead)] {
+		memory.PrefetchWhole(m.parcel)
+	}
+	for i, m := range ms {
+		if bytes > offeredBytes {
+			break
+		}
+		if i+membersAhead < len(ms) {
+			memory.PrefetchWhole(ms[i+membersAhead].parcel)
+		}
 		if m.rare == nil {
+			bytes += m.parcel.prefetch()
 			responses = append(responses, Response{WatchID: m.watchID, Revision: m.revision, Events: m.parcel.runs})
 		} else if m.rare.control != nil {
 			responses = append(responses, Response{Control: m.rare.control})

@@ -12,7 +12,8 @@ type Sink interface {
 	// Offer sends as many of the responses as it can at once, from the first on, and returns how many.
 	// It never blocks, keeps nothing, and sends none that might need fragments.
 	Offer(responses []Response) (sent int)
-	// AwaitSent returns once all that it has taken has left. A response that Offer refuses even then is given to Send or Begin.
+	// AwaitSent returns once all that it has taken has left.
+	// A response that Offer refuses even then is given to Send or Begin.
 	AwaitSent()
 	// Send may block, and is never called concurrently. The response's header has only its
 	// revision set. Its encoding is to be followed by events, which other streams share.

@@ -183,7 +183,7 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 		t.head = loan.head
 		t.served()
 	}
-	return loan, loan.more || wait.Sleep(ctx, borrowPause)
+	return loan, loan.more || wait.Sleep(ctx, loan.pause)
 }
 
 func (t *tender) source(ctx context.Context, peer Peer) source {

@@ -26,6 +26,9 @@ const (
 	// waits pausePerStream for each stream that the last one wrote to, if that is within these bounds.
 	pausePerStream           = 100 * time.Microsecond
 	leastPause, longestPause = 2 * time.Millisecond, 20 * time.Millisecond
+	// While processors are short it waits longer, which also halves the clients' reads and window updates.
+	shortagePausePerStream = 250 * time.Microsecond
+	longestShortagePause   = 50 * time.Millisecond
 )
 
 // For idle.go.
@@ -140,7 +143,7 @@ const (
 	watchLag         = 100 * time.Millisecond
 	// dozeInterval is how often a replica without watchers wakes to look for a transfer.
 	dozeInterval = time.Second
-	// borrowPause is the most that borrowing adds to an event's delay, beyond the round trip.
+	// borrowPause is what borrowing adds to an event's delay beyond the round trip, unless the hub would pause for longer.
 	borrowPause = 10 * time.Millisecond
 	// Streams first move after moveAfter and two election timeouts, so that a change of leader moves nobody.
 	moveAfter = time.Second
