@@ -24,8 +24,8 @@ const (
 	maxUnsent   = 4096
 )
 
-// One write takes no more than offeredAtOnce small responses, nor offeredBytes of events.
-const offeredAtOnce, offeredBytes = 256, 64 << 10
+// offeredAtOnce is more small responses than one write takes, and writtenBytes is about all that it does take.
+const offeredAtOnce, writtenBytes = 256, 64 << 10
 
 // An outbox is the only part of a stream that the hub shares with another goroutine.
 type outbox struct {
@@ -191,14 +191,13 @@ func (o *outbox) offerSome(ms messages, scratch *[]Response) (done int) {
 		memory.PrefetchWhole(m.parcel)
 	}
 	for i, m := range ms {
-		if bytes > offeredBytes {
-			break
-		}
 		if i+membersAhead < len(ms) {
 			memory.PrefetchWhole(ms[i+membersAhead].parcel)
 		}
-		if m.rare == nil {
+		if m.rare == nil && bytes < writtenBytes {
 			bytes += m.parcel.prefetch()
+		}
+		if m.rare == nil {
 			responses = append(responses, Response{WatchID: m.watchID, Revision: m.revision, Events: m.parcel.runs})
 		} else if m.rare.control != nil {
 			responses = append(responses, Response{Control: m.rare.control})
