@@ -72,11 +72,10 @@ func followsLogin(call *rpc.Stream) bool {
 }
 
 func commonName(call *rpc.Stream) string {
-	secure, _ := call.TLS()
-	if len(secure.VerifiedChains) == 0 || identity.ThroughGateway(call) {
+	if identity.ThroughGateway(call) {
 		return ""
 	}
-	return secure.VerifiedChains[0][0].Subject.CommonName
+	return call.CommonName()
 }
 
 func requiresLeader(call *rpc.Stream) bool {

@@ -49,6 +49,7 @@ type Store struct {
 	reloads  atomic.Uint64 // of any files that decide whom this side admits
 	// revoked is current's. A configuration must not hold it, since each open connection keeps its configuration.
 	revoked atomic.Pointer[revocations]
+	chains  atomic.Pointer[chainCache]            // current's too, which Track needs even while files are being read
 	hold    atomic.Pointer[context.Context]       // see Hold
 	onHold  atomic.Pointer[func(context.Context)] // see OnHold
 
@@ -69,7 +70,7 @@ type stamp struct {
 func Open(files Files, logger *slog.Logger) (*Store, error) {
 	files.ClientCert, files.ClientKey = cmp.Or(files.ClientCert, files.Cert), cmp.Or(files.ClientKey, files.Key)
 	s := &Store{files: files, logger: logger, mu: new(sync.Mutex)}
-	s.open.checked, s.open.unchecked = map[*tls.Conn]checkedConn{}, map[*tls.Conn]func(){}
+	s.open.checked, s.open.unchecked = map[*tls.Conn]trackedConn{}, map[*tls.Conn]trackedConn{}
 	s.open.firstExpiry = never
 	s.open.list, _ = stampOf(files.Revocations)
 	s.stamps = s.stat()
@@ -83,6 +84,8 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 func (s *Store) adopt(loaded *contents) {
 	s.current = loaded
 	s.revoked.Store(&loaded.revoked)
+	previous := s.chains.Swap(loaded.chains)
+	previous.retire()
 }
 
 // Server returns a configuration for listening, which picks up new files by itself.
@@ -148,7 +151,7 @@ func (s *Store) latest() *contents {
 func (s *Store) stat() []stamp {
 	f := s.files
 	var stamps []stamp
-	for _, path := range []string{f.Cert, f.Key, f.ClientCert, f.ClientKey, f.Authorities, f.Revocations} {
+	for _, path := range slices.Compact([]string{f.Cert, f.ClientCert, f.Key, f.ClientKey, f.Authorities, f.Revocations}) {
 		if found, exists := stampOf(path); exists {
 			stamps = append(stamps, found)
 		}

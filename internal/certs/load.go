@@ -3,6 +3,7 @@ package certs
 import (
 	"bytes"
 	"cmp"
+	"crypto/fips140"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -17,6 +18,8 @@ type contents struct {
 	authorities    []*x509.Certificate
 	ownIssuers     []*x509.Certificate // as far as the certificates' own files have them
 	revoked        revocations
+	// chains is set if it verifies clients' certificates in the place of crypto/tls.
+	chains *chainCache
 }
 
 func load(files Files, admit func(tls.ConnectionState) error) (*contents, error) {
@@ -53,7 +56,24 @@ func load(files Files, admit func(tls.ConnectionState) error) (*contents, error)
 	}
 	c.client.RootCAs, c.server.ClientCAs = pool, pool
 	c.server.ClientAuth = tls.RequireAndVerifyClientCert
+	// Peers connect seldom. In FIPS mode, crypto/tls has further rules for chains.
+	if !files.Peers && !fips140.Enabled() {
+		c.verifyThrough(newChainCache(c.authorities, pool), admit)
+	}
 	return c, nil
+}
+
+// verifyThrough leaves it to chains to verify the certificates of those who connect.
+func (c *contents) verifyThrough(chains *chainCache, admit func(tls.ConnectionState) error) {
+	c.chains = chains
+	c.server.ClientAuth = tls.RequireAnyClientCert
+	c.server.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		state.VerifiedChains, err = chains.verify(state.PeerCertificates)
+		if err != nil {
+			return err
+		}
+		return admit(state)
+	}
 }
 
 func (f Files) named() bool { return len(f.Names)+len(f.Hosts) > 0 }

@@ -2,6 +2,7 @@ package certs
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"sync"
 	"time"
@@ -16,32 +17,43 @@ const recheckEvery = 250 * time.Millisecond
 // expire. One timer serves them all. Until one of those happens, an old connection costs nothing.
 type openConns struct {
 	mu          sync.Mutex
-	checked     map[*tls.Conn]checkedConn
-	unchecked   map[*tls.Conn]func() // a handshake may have used files that are already out of date
-	reloads     uint64               // the Store's, when the checked were checked
-	firstExpiry time.Time            // none of the checked expires before it
+	checked     map[*tls.Conn]trackedConn
+	unchecked   map[*tls.Conn]trackedConn // a handshake may have used files that are already out of date
+	reloads     uint64                    // the Store's, when the checked were checked
+	firstExpiry time.Time                 // none of the checked expires before it
 	scheduled   bool
 
 	// list is the revocation list's stamp as the last recheck began. Only rechecks use it.
 	list stamp
 }
 
-type checkedConn struct {
+type trackedConn struct {
 	hangUp func()
-	expiry time.Time
+	chains [][]*x509.Certificate // as they were verified when it began
+	expiry time.Time             // zero until it has been checked
 }
 
 // Track has hangUp called, once and from another goroutine, if the other end's certificate
-// expires, is revoked or loses its authority. The handshake must be over. A nil Store tracks nothing.
-func (s *Store) Track(conn *tls.Conn, hangUp func()) {
+// expires, is revoked or loses its authority. The handshake must be just over. A nil Store tracks nothing.
+//
+// It returns the verified chains, which the state of a client's connection may lack.
+func (s *Store) Track(conn *tls.Conn, hangUp func()) (chains [][]*x509.Certificate) {
+	state := conn.ConnectionState()
 	if s == nil || s.files.Authorities == "" && s.files.Revocations == "" {
-		return
+		return state.VerifiedChains
+	}
+	cache := s.chains.Load()
+	if cache != nil && len(state.VerifiedChains) == 0 {
+		// This fails if the files or the date have just changed. The next recheck then closes the connection.
+		state.VerifiedChains, _ = cache.verify(state.PeerCertificates)
+		shareLeaf(state)
 	}
 	o := &s.open
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.unchecked[conn] = hangUp
+	o.unchecked[conn] = trackedConn{hangUp: hangUp, chains: state.VerifiedChains}
 	s.scheduleRecheck()
+	return state.VerifiedChains
 }
 
 // Forget ends Track for a connection that has closed.
@@ -81,7 +93,9 @@ func (s *Store) recheck() {
 	var closed int
 	var reason error
 	for _, c := range due {
-		expiry, err := current.admitsUntil(c.conn.ConnectionState())
+		state := c.conn.ConnectionState()
+		state.VerifiedChains = c.chains
+		expiry, err := current.admitsUntil(state)
 		if err == nil {
 			s.open.noteExpiry(c.conn, expiry)
 			continue
@@ -96,8 +110,8 @@ func (s *Store) recheck() {
 }
 
 type openConn struct {
-	conn   *tls.Conn
-	hangUp func()
+	conn *tls.Conn
+	trackedConn
 }
 
 // due returns the new connections and the expired ones, or all if files have been loaded since the last call.
@@ -109,17 +123,17 @@ func (o *openConns) due(reloads uint64) (due []openConn) {
 		o.reloads, o.firstExpiry = reloads, never
 		for conn, c := range o.checked {
 			if reloaded || now.After(c.expiry) {
-				due = append(due, openConn{conn, c.hangUp})
+				due = append(due, openConn{conn, c})
 			} else {
 				o.firstExpiry = earlier(o.firstExpiry, c.expiry)
 			}
 		}
 	}
-	for conn, hangUp := range o.unchecked {
-		due = append(due, openConn{conn, hangUp})
-		o.checked[conn] = checkedConn{hangUp: hangUp}
+	for conn, c := range o.unchecked {
+		due = append(due, openConn{conn, c})
+		o.checked[conn] = c
 	}
-	o.unchecked = map[*tls.Conn]func(){}
+	o.unchecked = map[*tls.Conn]trackedConn{}
 	return due
 }
 
@@ -128,7 +142,8 @@ func (o *openConns) noteExpiry(conn *tls.Conn, expiry time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if c, open := o.checked[conn]; open {
-		o.checked[conn] = checkedConn{c.hangUp, expiry}
+		c.expiry = expiry
+		o.checked[conn] = c
 		o.firstExpiry = earlier(o.firstExpiry, expiry)
 	}
 }

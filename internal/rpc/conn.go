@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"net"
 	"sync"
@@ -33,6 +34,13 @@ type conn struct {
 	second  *memory.Account // see Stream.AccountIn; under mu
 	tls     *tls.Conn       // over sock, or nil
 	tracker Tracker         // of tls, or nil
+	// belowTLS is between tls and sock.
+	belowTLS *countedConn
+	// commonName is from the client's certificate, if chains vouch for one.
+	commonName string
+	chains     [][]*x509.Certificate
+	// polled is what sock.fd points to, outside the simulator. Here it needs no fetch from memory of its own.
+	polled polledFD
 
 	mu         sync.Mutex
 	sock       socket

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"net/http"
 	"sync"
@@ -22,10 +23,11 @@ type holdingTracker struct {
 
 func (h *holdingTracker) Forget(*tls.Conn) {}
 
-func (h *holdingTracker) Track(_ *tls.Conn, hangUp func()) {
+func (h *holdingTracker) Track(_ *tls.Conn, hangUp func()) [][]*x509.Certificate {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.hangUps = append(h.hangUps, hangUp)
+	return nil
 }
 
 func (h *holdingTracker) Hold() context.Context {

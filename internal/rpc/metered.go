@@ -44,6 +44,9 @@ func Written(request context.Context) int64 {
 }
 
 func (c *countedConn) Write(p []byte) (written int, _ error) {
+	if c.adopted {
+		return c.Conn.Write(p)
+	}
 	for part := range slices.Chunk(p, minProgress) {
 		if !c.awaitHold() {
 			return written, net.ErrClosed

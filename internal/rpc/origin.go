@@ -23,8 +23,13 @@ func (o *origin) TLS() (tls.ConnectionState, bool) {
 	if o.conn.tls == nil {
 		return tls.ConnectionState{}, false
 	}
-	return o.conn.tls.ConnectionState(), true
+	state := o.conn.tls.ConnectionState()
+	state.VerifiedChains = o.conn.chains
+	return state, true
 }
+
+// CommonName returns the name in the client's verified certificate, or "". It costs far less than TLS.
+func (o *origin) CommonName() string { return o.conn.commonName }
 
 // Eager reports whether the client is sending request after request, so that a
 // delay to one would hold up the rest.

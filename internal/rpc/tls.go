@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"sync/atomic"
 
@@ -14,7 +15,8 @@ import (
 // A Tracker may end a TLS connection after its handshake, as when the client's certificate is revoked.
 type Tracker interface {
 	// Track must not call hangUp itself, nor hold a lock that Forget needs while hangUp runs.
-	Track(conn *tls.Conn, hangUp func())
+	// It returns the client's verified chains, which the connection's own state may lack.
+	Track(conn *tls.Conn, hangUp func()) [][]*x509.Certificate
 	// Forget is called when the connection closes.
 	Forget(conn *tls.Conn)
 	// Hold returns nil, or a context until whose end no connection may be served.
