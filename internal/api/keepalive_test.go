@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/replica"
@@ -114,5 +116,20 @@ func TestTheForecastEndOfALeaseIsNotBelowItsReplicasRevision(t *testing.T) {
 	reply, err := stream.Recv()
 	if storetest.Must(t, err); reply.TTL != 0 || reply.Header.Revision < shown {
 		t.Errorf("got %v from a replica at revision %d", reply, shown)
+	}
+}
+
+func TestOnlyAPlainKeepAliveIsDecodedQuickly(t *testing.T) {
+	for _, want := range []int64{1, 300, math.MaxInt64, -1} {
+		encoded, err := proto.Marshal(&pb.LeaseKeepAliveRequest{ID: want})
+		storetest.Must(t, err)
+		if id, ok := decodeLeaseID(encoded); !ok || id != want {
+			t.Errorf("lease %d is read as %d, %t", want, id, ok)
+		}
+		for _, other := range [][]byte{nil, encoded[:1], encoded[:len(encoded)-1], slices.Concat(encoded, encoded), {2 << 3, 1}} {
+			if id, ok := decodeLeaseID(other); ok {
+				t.Errorf("%x is read as lease %d", other, id)
+			}
+		}
 	}
 }

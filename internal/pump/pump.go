@@ -4,6 +4,7 @@
 package pump
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/swapline/swapline/internal/workers"
@@ -37,6 +38,30 @@ func (q *Queue[T]) Push(items ...T) {
 	}
 	q.waiting = append(q.waiting, items...)
 	q.held += len(items)
+}
+
+// Reserve takes the first place for an item that the caller hopes to deal with by itself. It fails unless
+// the queue is empty. Until Release, the place counts as an item, and what is pushed is not drained.
+func (q *Queue[T]) Reserve() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.held > 0 {
+		return false
+	}
+	q.held = 1
+	return true
+}
+
+// Release gives up the place that was reserved, or leaves it to items that are to be drained after all.
+func (q *Queue[T]) Release(first ...T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = slices.Insert(q.waiting, 0, first...)
+	q.held = len(q.waiting)
+	if q.held > 0 {
+		q.start()
+	}
+	q.finished.Broadcast()
 }
 
 // WaitBelow returns once fewer than n items are waiting or being drained.

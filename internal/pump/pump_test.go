@@ -30,3 +30,29 @@ func TestItemsPushedDuringADrainFormTheNextBatch(t *testing.T) {
 		}
 	})
 }
+
+func TestAReservedPlaceComesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var drained []int
+		var q pump.Queue[int]
+		q.Init(func(batch []int) { drained = append(drained, batch...) })
+		for _, c := range []struct{ pushed, released, want []int }{
+			{nil, nil, nil}, {[]int{2}, nil, []int{2}}, {nil, []int{1}, []int{1}}, {[]int{2, 3}, []int{1}, []int{1, 2, 3}},
+		} {
+			drained = nil
+			if !q.Reserve() || q.Reserve() {
+				t.Fatal("an empty queue has not exactly one place to reserve")
+			}
+			q.Push(c.pushed...)
+			synctest.Wait()
+			if drained != nil {
+				t.Errorf("%v went ahead of the reserved place", drained)
+			}
+			q.Release(c.released...)
+			q.Wait()
+			if !slices.Equal(drained, c.want) {
+				t.Errorf("drained %v, want %v", drained, c.want)
+			}
+		}
+	})
+}

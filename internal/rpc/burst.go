@@ -20,6 +20,13 @@ func (s *Stream) HasMessage() bool {
 	return !s.ended && hasMessage(s.input)
 }
 
+// Backlogged reports whether sending a message would have to wait for an earlier one to leave.
+func (s *Stream) Backlogged() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return len(s.unsent) > 0
+}
+
 // Workers returns the goroutines on which the server runs its handlers.
 func (s *Stream) Workers() *workers.Pool { return s.conn.server.workers }
 

@@ -319,6 +319,34 @@ func (s *Stream) Park(step func() error, done func()) error {
 	return errParked
 }
 
+// InlineMessages has take offered each small message that arrives alone while the stream is parked, in place of
+// a step. The handler calls it before Park. Like an [InlineHandler], take must not block, the message is only lent,
+// and the method's door does not see it. If take returns false, a step receives the message as usual.
+func (s *Stream) InlineMessages(take func(message []byte) bool) { s.takeInline = take }
+
+// offerMessage reports whether new input was one message, and has been taken inline.
+// It needs conn.mu, and lets go of it meanwhile.
+func (s *Stream) offerMessage(data []byte) bool {
+	if !s.parked || s.takeInline == nil || s.inputEnded || len(s.input) > 0 {
+		return false
+	}
+	if len(data) != messageSize(data) || len(data) > maxInlineRequest || data[0] != 0 {
+		return false
+	}
+	s.parked = false // so that no step begins, and the stream is not done
+	s.conn.mu.Unlock()
+	taken := s.takeInline(data[prefixSize:])
+	s.conn.mu.Lock()
+	s.parked = true
+	if !taken && !s.ended {
+		return false
+	}
+	s.noteReceived(data)
+	s.refillWindow()
+	s.notify()
+	return true
+}
+
 // resume runs a stream's steps until it has to wait or is over. err is the
 // result of whatever ran last.
 func (s *Stream) resume(err error) {

@@ -131,6 +131,9 @@ func (s *Stream) onInput(data []byte, last bool) {
 		s.startUnary(data) // the usual case: no need to copy
 		return
 	}
+	if s.offerMessage(data) {
+		return
+	}
 	s.keepInput(data)
 	s.recharge()
 	if err := s.checkInput(); err != nil {

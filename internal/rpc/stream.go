@@ -26,8 +26,9 @@ type Stream struct {
 	method      *method // nil for plain HTTP and unknown methods
 	started     time.Time
 	deadline    time.Time
-	request     []byte   // of a unary call, on its way to a worker
-	parking     *parking // set by the handler
+	request     []byte                    // of a unary call, on its way to a worker
+	parking     *parking                  // set by the handler
+	takeInline  func(message []byte) bool // likewise
 	contextOnce sync.Once
 	ctx         context.Context
 	unhurried   bool
