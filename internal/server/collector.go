@@ -1,5 +1,9 @@
 package server
 
+// Each collection marks every idle connection, takes every free processor and stops the world twice. Go would start
+// one whenever the heap has doubled, which for a busy replica is every second or few. So such a replica lets more
+// garbage gather: a fixed amount if its heap is small, and more if its heap is dear to mark and it has memory to spare.
+
 import (
 	"context"
 	"os"
@@ -8,89 +12,157 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 )
 
 const (
-	// pacedHeap is the most that the heap may grow to for the sake of that gap.
-	pacedHeap = 256 << 20
-	// pacedMemory is the runtime's soft limit meanwhile. The pacer hears of a
+	// smallHeap is the most that any heap may grow to for the sake of collectionGap.
+	smallHeap = 256 << 20
+	// leastLimit is the runtime's soft limit meanwhile. The pacer hears of a
 	// collection late, and until then a high GOGC would multiply a heap that has grown.
 	// It also has the free pages between large replies given back, so it is kept tight.
-	pacedMemory = 304 << 20
+	leastLimit = 304 << 20
+
+	// A heap is dear if over cheapMarking bytes of it can hold pointers. For the sake of dearGap, it may
+	// grow by sparePerMarked for each further such byte, and by at most spareHeap, as [memory.Spare] allows.
+	cheapMarking   = 48 << 20
+	sparePerMarked = 10
+	spareHeap      = 2 << 30
+	// While a fleet connects, a dear heap may grow by a further rushShare of its size, if that much is spare too.
+	rushShare = 0.2
+
 	// usualPercent is Go's own setting, and the least that pacing chooses.
 	usualPercent = 100
 )
 
-// paceCollector keeps a small heap from being collected many times a second,
-// until ctx ends. Each collection marks every idle connection, takes every free
-// processor and stops the world twice, so a busy replica lets garbage gather up
-// to a fixed size. An idle one, or a large heap, is collected as usual. It does
-// nothing if GOGC is set.
+// paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
 func paceCollector(ctx context.Context) {
-	if os.Getenv("GOGC") == "" {
-		p := &pacer{percent: usualPercent, last: time.Now(), givenLimit: memory.Limit()}
-		p.afterNextCollection(ctx)
+	if os.Getenv("GOGC") != "" {
+		return
 	}
+	p := &pacer{last: time.Now(), givenLimit: memory.Limit()}
+	defer p.set(heapPlan{})
+	var plan heapPlan
+	for p.follow(ctx, plan, nextCollection()) {
+		plan = p.measure().plan(float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap)))
+	}
+}
+
+// nextCollection is closed some time after one has ended.
+func nextCollection() <-chan struct{} {
+	collected := make(chan struct{})
+	bait := new([32]byte) // too large to share its memory with something live
+	runtime.AddCleanup(bait, func(c chan struct{}) { close(c) }, collected)
+	return collected
 }
 
 type pacer struct {
 	givenLimit int64
-	percent    int
+	plan       heapPlan // that is in force
 	last       time.Time
 	allocated  uint64  // by then
 	rate       float64 // of allocation, in bytes a second
 }
 
-func (p *pacer) afterNextCollection(ctx context.Context) {
-	bait := new([32]byte) // too large to share its memory with something live
-	runtime.AddCleanup(bait, p.collected, ctx)
+// A heapSize describes the heap after a collection, in bytes.
+type heapSize struct {
+	live   float64
+	marked float64 // the part that can hold pointers
+	rate   float64 // what is added each second
 }
 
-func (p *pacer) collected(ctx context.Context) {
-	if ctx.Err() != nil {
-		p.set(usualPercent, 0)
-		return
+// A heapPlan says how far the heap may grow before the next collection, in bytes. The zero value is Go's own.
+type heapPlan struct {
+	live, room float64
+	// inRush is the further room while a fleet connects.
+	inRush float64
+}
+
+// plan takes the size that any heap may grow to, and the memory that is spare.
+func (h heapSize) plan(small, spare float64) heapPlan {
+	plan := heapPlan{live: h.live, room: min(h.rate*collectionGap.Seconds(), small-h.live)}
+	extra := min(sparePerMarked*(h.marked-cheapMarking), spare)
+	if extra > 0 {
+		plan.room = max(plan.room, min(h.rate*dearGap.Seconds(), h.live+extra))
+		plan.inRush = min(rushShare*(h.live+max(plan.room, h.live)), extra)
 	}
-	live, allocated, held := readHeap()
+	return plan
+}
+
+// percent returns the plan's GOGC. It moves in steps, since a change stops the world.
+func (p heapPlan) percent() int {
+	const step, leastHeap = 10, 4 << 20
+	return max(int(100*p.room/max(p.live, leastHeap))/step*step, usualPercent)
+}
+
+func (p heapPlan) duringRush() heapPlan {
+	return heapPlan{live: p.live, room: max(p.room, p.live) + p.inRush}
+}
+
+// follow keeps to a plan until a collection has ended. It reports false if ctx ends first.
+// A fleet that connects makes much garbage, just when no processor is free to collect it.
+func (p *pacer) follow(ctx context.Context, plan heapPlan, collected <-chan struct{}) bool {
+	for {
+		var look <-chan time.Time
+		if plan.inRush > 0 {
+			look = time.After(rushPoll)
+		}
+		if plan.inRush > 0 && cores.Rushing() {
+			p.set(plan.duringRush())
+		} else {
+			p.set(plan)
+		}
+		select {
+		case <-look:
+		case <-collected:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (p *pacer) measure() heapSize {
+	samples := readMetrics("/gc/heap/live:bytes", "/gc/scan/heap:bytes", "/gc/heap/allocs:bytes")
+	live, marked, allocated := samples[0], samples[1], samples[2]
 	now := time.Now()
 	// The average over the last gap, so that one large scan is not taken for a rate.
 	elapsed, window := now.Sub(p.last).Seconds(), collectionGap.Seconds()
 	p.rate = (p.rate*max(window-elapsed, 0) + float64(allocated-p.allocated)) / max(window, elapsed)
 	p.allocated, p.last = allocated, now
-	p.set(percentFor(float64(live), p.rate, float64(memory.Budget(pacedHeap))), int64(held))
-	p.afterNextCollection(ctx)
+	return heapSize{live: float64(live), marked: float64(min(marked, live)), rate: p.rate}
 }
 
-// set changes GOGC. The limit that goes with it is never under the memory that
-// the runtime holds, or some request would have to wait while that was given back.
-func (p *pacer) set(percent int, held int64) {
-	if percent == p.percent {
+// set changes GOGC, and the soft limit with it.
+func (p *pacer) set(plan heapPlan) {
+	if plan.percent() == p.plan.percent() && plan.limit(p.givenLimit, 0) == p.plan.limit(p.givenLimit, 0) {
 		return
 	}
-	limit := p.givenLimit
-	if percent > usualPercent {
-		limit = min(limit, max(pacedMemory, held))
-	}
-	p.percent = percent
-	debug.SetMemoryLimit(limit)
-	debug.SetGCPercent(percent)
+	samples := readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes")
+	debug.SetMemoryLimit(plan.limit(p.givenLimit, int64(samples[0]-samples[1])))
+	debug.SetGCPercent(plan.percent())
+	p.plan = plan
 }
 
-func readHeap() (live, allocated, held uint64) {
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+// limit is never under the memory that the runtime holds, or some request would have to wait while that was given back.
+func (p heapPlan) limit(given, held int64) int64 {
+	if p.percent() == usualPercent {
+		return given
+	}
+	planned := int64((p.live + p.room) * leastLimit / smallHeap)
+	return min(given, max(leastLimit, planned, held))
+}
+
+func readMetrics(names ...string) []uint64 {
+	samples := make([]metrics.Sample, len(names))
+	for i, name := range names {
+		samples[i].Name = name
 	}
 	metrics.Read(samples)
-	value := func(i int) uint64 { return samples[i].Value.Uint64() }
-	return value(0), value(1), value(2) - value(3)
-}
-
-// percentFor returns the GOGC for a heap with that many live bytes, to which
-// rate bytes are added a second. It moves in steps, since a change stops the world.
-func percentFor(live, rate, most float64) int {
-	const step, leastHeap = 10, 4 << 20
-	room := min(rate*collectionGap.Seconds(), most-live)
-	return max(int(100*room/max(live, leastHeap))/step*step, usualPercent)
+	values := make([]uint64, len(names))
+	for i, sample := range samples {
+		values[i] = sample.Value.Uint64()
+	}
+	return values
 }

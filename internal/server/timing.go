@@ -6,6 +6,11 @@ import "time"
 const (
 	// collectionGap is the time between collections that pacing aims for.
 	collectionGap = 5 * time.Second
+	// dearGap is the same for a heap that is dear to mark. Reads are slower during a collection, which then
+	// takes a few tenths of a second, so this keeps them to about one in a hundred.
+	dearGap = 30 * time.Second
+	// rushPoll is how often the pacer of such a heap looks whether a fleet is connecting.
+	rushPoll = 100 * time.Millisecond
 )
 
 // For hugepages.go.

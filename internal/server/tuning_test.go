@@ -17,37 +17,72 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-func TestOnlyASmallBusyHeapIsCollectedLessOften(t *testing.T) {
+func TestOnlyABusyHeapThatIsSmallOrDearIsCollectedLessOften(t *testing.T) {
 	const mb, most = 1 << 20, 256 << 20
 	for name, c := range map[string]struct {
-		live, rate, most float64
-		percent          int
+		heap            heapSize
+		small, spare    float64
+		percent, inRush int
 	}{
-		"idle":                  {10 * mb, 0.1 * mb, most, 100},
-		"lightly used":          {10 * mb, 6 * mb, most, 300},
-		"busy":                  {64 * mb, 500 * mb, most, 300},
-		"large":                 {200 * mb, 500 * mb, most, 100},
-		"larger than the bound": {2000 * mb, 500 * mb, most, 100},
-		"in little memory":      {20 * mb, 500 * mb, most / 8, 100},
-		"empty":                 {0, 500 * mb, most, 6400},
+		"idle":                      {heapSize{10 * mb, 5 * mb, 0.1 * mb}, most, spareHeap, 100, 0},
+		"lightly used":              {heapSize{10 * mb, 5 * mb, 6 * mb}, most, spareHeap, 300, 0},
+		"busy":                      {heapSize{64 * mb, 32 * mb, 500 * mb}, most, spareHeap, 300, 0},
+		"large":                     {heapSize{200 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100, 0},
+		"larger than the bound":     {heapSize{2000 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100, 0},
+		"in little memory":          {heapSize{20 * mb, 10 * mb, 500 * mb}, most / 8, 0, 100, 0},
+		"empty":                     {heapSize{0, 0, 500 * mb}, most, spareHeap, 6400, 0},
+		"dear":                      {heapSize{400 * mb, 148 * mb, 100 * mb}, most, spareHeap, 350, 440},
+		"dear and idle":             {heapSize{400 * mb, 148 * mb, 1 * mb}, most, spareHeap, 100, 140},
+		"dear, with little to give": {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 100 * mb, 120, 150},
+		"dear, with none to give":   {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 0, 100, 0},
+		"very dear":                 {heapSize{4096 * mb, 4096 * mb, 500 * mb}, most, spareHeap, 150, 200},
 	} {
-		if got := percentFor(c.live, c.rate, c.most); got != c.percent {
-			t.Errorf("%s: GOGC is %d, want %d", name, got, c.percent)
+		plan, inRush := c.heap.plan(c.small, c.spare), 0
+		if plan.inRush > 0 {
+			inRush = plan.duringRush().percent()
+		}
+		if plan.percent() != c.percent || inRush != c.inRush {
+			t.Errorf("%s: GOGC is %d, and %d in a rush; want %d and %d", name, plan.percent(), inRush, c.percent, c.inRush)
 		}
 	}
 }
 
 func TestAHighGOGCComesWithAMemoryLimit(t *testing.T) {
+	const mb, given = 1 << 20, 2 << 30
+	for _, c := range []struct {
+		live, room  float64
+		held, limit int64
+	}{
+		{20 * mb, 200 * mb, 0, leastLimit}, {20 * mb, 200 * mb, 1 << 30, 1 << 30}, {20 * mb, 200 * mb, 3 << 30, given},
+		{256 * mb, 768 * mb, 0, 4 * leastLimit}, {500 * mb, 2000 * mb, 0, given}, {20 * mb, 0, 0, given},
+	} {
+		if got := (heapPlan{live: c.live, room: c.room}).limit(given, c.held); got != c.limit {
+			t.Errorf("%+v: the limit is %d", c, got)
+		}
+	}
+}
+
+func TestThePacerSetsTheRuntime(t *testing.T) {
 	const given = 2 << 30
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
-	p := pacer{percent: usualPercent, givenLimit: given}
-	for _, c := range []struct {
-		percent     int
-		held, limit int64
-	}{{1000, 0, pacedMemory}, {900, 1 << 30, 1 << 30}, {800, 3 << 30, given}, {700, 0, pacedMemory}, {usualPercent, 0, given}} {
-		p.set(c.percent, c.held)
-		if got := debug.SetMemoryLimit(-1); got != c.limit {
-			t.Errorf("GOGC %d with %d bytes held: the limit is %d, want %d", c.percent, c.held, got, c.limit)
+	defer debug.SetGCPercent(debug.SetGCPercent(usualPercent))
+	p := pacer{givenLimit: given}
+	for _, plan := range []heapPlan{{live: 256 << 20, room: 768 << 20}, {live: 384 << 20, room: 1152 << 20}, {}} {
+		p.set(plan)
+		got := readMetrics("/gc/gogc:percent", "/gc/gomemlimit:bytes")
+		if int(got[0]) != plan.percent() || int64(got[1]) != plan.limit(given, 0) {
+			t.Errorf("%+v gives GOGC %d and a limit of %d", plan, got[0], got[1])
+		}
+	}
+}
+
+func TestProcessorsAreReadyWhileAFleetConnects(t *testing.T) {
+	for most, want := range map[int]int{8: 8, 32: rushProcessors} {
+		fit := fitter{count: leastProcessors, most: most}
+		for period := range 3 * calmPeriods {
+			if fit.note(1, false, true); fit.count != want {
+				t.Fatalf("period %d: %d of %d processors, want %d", period, fit.count, most, want)
+			}
 		}
 	}
 }
@@ -64,7 +99,7 @@ func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
 		{11, 1, 24}, {23, 1, 32}, {32, 1, 32},
 	} {
 		for range step.periods {
-			fit.note(step.busy, false)
+			fit.note(step.busy, false, false)
 		}
 		if fit.count != step.want {
 			t.Errorf("step %d: %d processors, want %d", i, fit.count, step.want)
@@ -86,7 +121,7 @@ func TestProcessorsGrowWhenGoroutinesQueue(t *testing.T) {
 	}
 	crowd.Wait()
 	fit := fitter{count: leastProcessors, most: 32}
-	if !fit.note(1, waits.queueing()) {
+	if !fit.note(1, waits.queueing(), false) {
 		t.Errorf("still %d processors after %d long waits of %d", fit.count, waits.long, waits.all)
 	}
 }
@@ -97,7 +132,7 @@ func TestProcessorsAreKeptWhileRequestsQueueInTheirSockets(t *testing.T) {
 	fit := fitter{count: 16, most: 16}
 	for range 2 * calmPeriods {
 		cores.NoteQueue(time.Now().Add(-time.Second))
-		if fit.note(3, waits.queueing()) {
+		if fit.note(3, waits.queueing(), false) {
 			t.Fatalf("a replica that gets few cores from a busy machine went down to %d processors", fit.count)
 		}
 	}
