@@ -227,7 +227,7 @@ func TestClientThatDoesNotReadIsNotReadFrom(t *testing.T) {
 
 func TestStalledHandshakesHoldUpNoOthers(t *testing.T) {
 	f := start(t, setup{tls: mutualTLS()})
-	for range 2 * cap(newHandshakeSlots().free) {
+	for range 2 * f.handshakes.all {
 		stalled := must(net.Dial("tcp", f.addr))
 		defer stalled.Close()
 		must(stalled.Write([]byte{22, 3, 1})) // the start of a record

@@ -61,8 +61,9 @@ func (c *conn) prefetch() {
 	}
 	memory.Prefetch(c.metadata)
 	memory.Prefetch(c.account)
-	if fd, ok := c.sock.fd.(*polledFD); ok {
-		memory.Prefetch(fd)
+	if c.tls != nil {
+		memory.PrefetchWhole(c.tls)
+		memory.Prefetch(c.belowTLS)
 	}
 }
 

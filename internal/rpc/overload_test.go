@@ -117,18 +117,3 @@ func TestALongWaitInAQueueRefusesCallsAndNoStream(t *testing.T) {
 		}
 	}
 }
-
-func TestTheLatestHandshakeGetsTheNextSlot(t *testing.T) {
-	h := newHandshakeSlots()
-	slot := h.take()
-	for len(h.free) > 0 {
-		h.take()
-	}
-	stale, fresh := h.ask(), h.ask()
-	if h.give(slot); len(stale) != 0 || len(fresh) != 1 {
-		t.Fatalf("the first to ask got %d slots, and the last %d", len(stale), len(fresh))
-	}
-	if h.give(<-fresh); len(stale) != 1 || len(h.free) != 0 {
-		t.Errorf("the first to ask then got %d slots, with %d free", len(stale), len(h.free))
-	}
-}

@@ -95,3 +95,11 @@ const (
 	// complaintGap is the least time between warnings about clients' certificates.
 	complaintGap = 10 * time.Second
 )
+
+// For slots.go.
+const (
+	// slotReview is a few read rounds, which show the effect of the last change.
+	slotReview = 25 * time.Millisecond
+	// staleHandshake is a fifth of the time for which clients usually wait.
+	staleHandshake = time.Second
+)

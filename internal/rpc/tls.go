@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"net"
 	"sync/atomic"
 
@@ -86,27 +87,55 @@ func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
 // seconds of work, ahead of heartbeats and of the clients already connected.
 func (s *Server) handshake(accepted *countedConn, secure *tls.Conn) error {
 	raw := accepted.Conn
-	paced := &handshakeConn{raw, s.handshakes, s.handshakes.take()}
+	paced := &handshakeConn{Conn: raw, slots: s.handshakes}
 	accepted.Conn = paced
 	defer func() {
-		s.handshakes.give(paced.slot)
+		paced.giveSlot()
 		accepted.Conn = raw
 	}()
 	return secure.Handshake()
 }
 
-// handshakeConn gives its slot up while it waits for the network.
+// handshakeConn holds a slot from each read to the next use of the network.
+// A server computes only in answer to what it has read, and writes when it is done.
 type handshakeConn struct {
 	net.Conn
 	slots *handshakeSlots
-	slot  *cores.Turn
+	slot  *cores.Turn // or nil
+	begun bool        // it has had one
+
+	received, helloSize int
 }
 
-func (c *handshakeConn) Read(p []byte) (int, error)  { return c.await(c.Conn.Read, p) }
-func (c *handshakeConn) Write(p []byte) (int, error) { return c.await(c.Conn.Write, p) }
+func (c *handshakeConn) Read(p []byte) (int, error) {
+	c.giveSlot()
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.hasHello(p[:n]) {
+		c.slot = c.slots.take(c.begun)
+		c.begun = true
+	}
+	return n, err
+}
 
-func (c *handshakeConn) await(transfer func([]byte) (int, error), p []byte) (int, error) {
-	c.slots.give(c.slot)
-	defer func() { c.slot = c.slots.take() }()
-	return transfer(p)
+// hasHello takes what has just been read, and reports whether the client's first record is whole.
+// That takes two reads or more, and until then there is nothing to compute.
+func (c *handshakeConn) hasHello(read []byte) bool {
+	const headerSize = 5 // which ends with the size of the rest
+	if c.received == 0 && len(read) >= headerSize {
+		c.helloSize = headerSize + int(binary.BigEndian.Uint16(read[3:]))
+	}
+	c.received += len(read)
+	return c.received >= c.helloSize
+}
+
+func (c *handshakeConn) Write(p []byte) (int, error) {
+	c.giveSlot()
+	return c.Conn.Write(p)
+}
+
+func (c *handshakeConn) giveSlot() {
+	if c.slot != nil {
+		c.slots.give(c.slot)
+		c.slot = nil
+	}
 }

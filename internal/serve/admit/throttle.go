@@ -46,6 +46,7 @@ type Throttle struct {
 	released  time.Time         // when that was
 	lastRead  time.Time
 	strained  time.Time
+	delayed   time.Time
 }
 
 // Note takes how long reads have just waited in one place.
@@ -62,6 +63,9 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	}
 	if q != OnLinks && delay > strainedDelay && now.Sub(t.lastRead) < shortFor {
 		t.strained = now
+		if delay > noticedDelay {
+			t.delayed = now
+		}
 	}
 	switch since := &t.slowSince[q]; {
 	case delay <= SlowDelay:
@@ -91,6 +95,13 @@ func (t *Throttle) Strained() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return time.Since(t.strained) < strainedFor
+}
+
+// DelayedSince reports whether reads have had to wait since then, and so long that more of it would make them late.
+func (t *Throttle) DelayedSince(then time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.delayed.After(then)
 }
 
 // NoteHeld takes how long a client has been left without a connection on purpose, until now.

@@ -46,4 +46,6 @@ const (
 	// Reads are strained for strainedFor after they have waited strainedDelay for a processor.
 	strainedDelay = 6 * time.Millisecond
 	strainedFor   = 100 * time.Millisecond
+	// A read waits in about four places, so noticedDelay in each would come to SlowDelay.
+	noticedDelay = SlowDelay / 4
 )
