@@ -3,6 +3,9 @@ package server
 // Each collection marks every idle connection, takes every free processor and stops the world twice. Go would start
 // one whenever the heap has doubled, which for a busy replica is every second or few. So such a replica lets more
 // garbage gather: a fixed amount if its heap is small, and more if its heap is dear to mark and it has memory to spare.
+//
+// Go also starts a collection at the last moment that it thinks will do. If a burst then uses up the room, every
+// goroutine that allocates must help with marking, or wait for its end. So a dear heap is collected well before that.
 
 import (
 	"context"
@@ -29,11 +32,14 @@ const (
 	cheapMarking   = 48 << 20
 	sparePerMarked = 10
 	spareHeap      = 2 << 30
-	// While a fleet connects, a dear heap may grow by a further rushShare of its size, if that much is spare too.
-	rushShare = 0.2
+	// It also has two reserves, each reserveShare of its full size if that much is spare. One puts a collection
+	// off while a fleet connects, and the other is for what is allocated during a collection.
+	reserveShare = 0.2
 
 	// usualPercent is Go's own setting, and the least that pacing chooses.
 	usualPercent = 100
+
+	allocatedMetric = "/gc/heap/allocs:bytes"
 )
 
 // paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
@@ -43,9 +49,9 @@ func paceCollector(ctx context.Context) {
 	}
 	p := &pacer{last: time.Now(), givenLimit: memory.Limit()}
 	defer p.set(heapPlan{})
-	var plan heapPlan
-	for p.follow(ctx, plan, nextCollection()) {
-		plan = p.measure().plan(float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap)))
+	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap))
+	for p.awaitCollection(ctx) {
+		p.set(p.measure().plan(small, spare))
 	}
 }
 
@@ -75,8 +81,8 @@ type heapSize struct {
 // A heapPlan says how far the heap may grow before the next collection, in bytes. The zero value is Go's own.
 type heapPlan struct {
 	live, room float64
-	// inRush is the further room while a fleet connects.
-	inRush float64
+	// reserve is zero unless the heap is dear. The pacer then starts the collection itself.
+	reserve float64
 }
 
 // plan takes the size that any heap may grow to, and the memory that is spare.
@@ -84,37 +90,45 @@ func (h heapSize) plan(small, spare float64) heapPlan {
 	plan := heapPlan{live: h.live, room: min(h.rate*collectionGap.Seconds(), small-h.live)}
 	extra := min(sparePerMarked*(h.marked-cheapMarking), spare)
 	if extra > 0 {
-		plan.room = max(plan.room, min(h.rate*dearGap.Seconds(), h.live+extra))
-		plan.inRush = min(rushShare*(h.live+max(plan.room, h.live)), extra)
+		plan.room = max(plan.room, h.live, min(h.rate*dearGap.Seconds(), h.live+extra))
+		plan.reserve = min(reserveShare*(h.live+plan.room), extra)
 	}
 	return plan
 }
 
+// wholeRoom is what the runtime is told.
+func (p heapPlan) wholeRoom() float64 { return p.room + 2*p.reserve }
+
 // percent returns the plan's GOGC. It moves in steps, since a change stops the world.
 func (p heapPlan) percent() int {
 	const step, leastHeap = 10, 4 << 20
-	return max(int(100*p.room/max(p.live, leastHeap))/step*step, usualPercent)
+	return max(int(100*p.wholeRoom()/max(p.live, leastHeap))/step*step, usualPercent)
 }
 
-func (p heapPlan) duringRush() heapPlan {
-	return heapPlan{live: p.live, room: max(p.room, p.live) + p.inRush}
-}
-
-// follow keeps to a plan until a collection has ended. It reports false if ctx ends first.
+// due reports whether a dear heap should be collected, now that it has grown so far.
 // A fleet that connects makes much garbage, just when no processor is free to collect it.
-func (p *pacer) follow(ctx context.Context, plan heapPlan, collected <-chan struct{}) bool {
+func (p heapPlan) due(grown float64, rushing bool) bool {
+	if rushing {
+		return grown >= p.room+p.reserve
+	}
+	return grown >= p.room
+}
+
+// awaitCollection returns once one has ended, and starts it if the plan says so. It reports false if ctx ends first.
+func (p *pacer) awaitCollection(ctx context.Context) bool {
+	collected := nextCollection()
 	for {
 		var look <-chan time.Time
-		if plan.inRush > 0 {
-			look = time.After(rushPoll)
-		}
-		if plan.inRush > 0 && cores.Rushing() {
-			p.set(plan.duringRush())
-		} else {
-			p.set(plan)
+		if p.plan.reserve > 0 {
+			look = time.After(heapPoll)
 		}
 		select {
 		case <-look:
+			grown := readMetrics(allocatedMetric)[0] - p.allocated
+			if p.plan.due(float64(grown), cores.Rushing()) {
+				runtime.GC()
+				return true
+			}
 		case <-collected:
 			return true
 		case <-ctx.Done():
@@ -124,7 +138,7 @@ func (p *pacer) follow(ctx context.Context, plan heapPlan, collected <-chan stru
 }
 
 func (p *pacer) measure() heapSize {
-	samples := readMetrics("/gc/heap/live:bytes", "/gc/scan/heap:bytes", "/gc/heap/allocs:bytes")
+	samples := readMetrics("/gc/heap/live:bytes", "/gc/scan/heap:bytes", allocatedMetric)
 	live, marked, allocated := samples[0], samples[1], samples[2]
 	now := time.Now()
 	// The average over the last gap, so that one large scan is not taken for a rate.
@@ -136,13 +150,14 @@ func (p *pacer) measure() heapSize {
 
 // set changes GOGC, and the soft limit with it.
 func (p *pacer) set(plan heapPlan) {
-	if plan.percent() == p.plan.percent() && plan.limit(p.givenLimit, 0) == p.plan.limit(p.givenLimit, 0) {
+	before := p.plan
+	p.plan = plan
+	if plan.percent() == before.percent() && plan.limit(p.givenLimit, 0) == before.limit(p.givenLimit, 0) {
 		return
 	}
 	samples := readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes")
 	debug.SetMemoryLimit(plan.limit(p.givenLimit, int64(samples[0]-samples[1])))
 	debug.SetGCPercent(plan.percent())
-	p.plan = plan
 }
 
 // limit is never under the memory that the runtime holds, or some request would have to wait while that was given back.
@@ -150,7 +165,7 @@ func (p heapPlan) limit(given, held int64) int64 {
 	if p.percent() == usualPercent {
 		return given
 	}
-	planned := int64((p.live + p.room) * leastLimit / smallHeap)
+	planned := int64((p.live + p.wholeRoom()) * leastLimit / smallHeap)
 	return min(given, max(leastLimit, planned, held))
 }
 

@@ -11,12 +11,11 @@ import (
 )
 
 const (
-	// leastProcessors leaves room for a scan, a flush and a collection beside the requests.
-	leastProcessors = 6
-	// rushProcessors also leave room for a fleet's handshakes and lists, which come too suddenly for a doubling to wait.
-	rushProcessors = 2 * leastProcessors
-	// Processors double when they are over busyShare in use. They halve after
-	// calmPeriods in which that would have left them under calmShare.
+	// spareProcessors are for a scan, a flush, a collection or a fleet's handshakes, which come too suddenly for a doubling.
+	spareProcessors = 4
+	leastProcessors = spareProcessors + 2
+	// Processors double when they are over busyShare in use, or fewer are spare. They halve after
+	// calmPeriods in which that would have left them under calmShare, with half a processor more to spare.
 	busyShare   = 0.7
 	calmShare   = 0.6
 	calmPeriods = 10
@@ -40,10 +39,10 @@ func fitProcessors(ctx context.Context) {
 	}
 	fit := fitter{count: most, most: most}
 	waits := waitMeter{sample: []metrics.Sample{{Name: "/sched/latencies:seconds"}}}
-	for last, used, idle := time.Now(), cores.ProcessTime(), false; awaitFit(ctx, idle, fit.readyForRush()); {
+	for last, used, idle := time.Now(), cores.ProcessTime(), false; awaitFit(ctx, idle); {
 		now, total := time.Now(), cores.ProcessTime()
 		busy := float64(total-used) / float64(now.Sub(last))
-		changed := fit.note(busy, waits.queueing(), cores.Rushing())
+		changed := fit.note(busy, waits.queueing())
 		last, used, idle = now, total, busy < idleCores && fit.count <= leastProcessors
 		if changed && fit.count < fit.most {
 			cores.Use(fit.count)
@@ -54,25 +53,17 @@ func fitProcessors(ctx context.Context) {
 	}
 }
 
-// awaitFit waits until the processors should be fitted again. It reports false if ctx ends first.
-func awaitFit(ctx context.Context, idle, readyForRush bool) bool {
-	period := fitPeriod
-	if idle {
-		period = idlePeriod
+// awaitFit reports false if ctx ends first.
+func awaitFit(ctx context.Context, idle bool) bool {
+	if !idle {
+		return wait.Beat(ctx, fitPeriod)
 	}
-	beat := time.After(wait.UntilBeat(period))
-	for {
-		select {
-		case <-beat:
-			return true
-		case <-cores.Crowds():
-			if idle || !readyForRush && cores.Rushing() {
-				return true
-			}
-		case <-ctx.Done():
-			return false
-		}
+	select {
+	case <-time.After(wait.UntilBeat(idlePeriod)):
+	case <-cores.Crowds():
+	case <-ctx.Done():
 	}
+	return ctx.Err() == nil
 }
 
 type fitter struct {
@@ -80,15 +71,13 @@ type fitter struct {
 	calm        int // periods in a row
 }
 
-func (f *fitter) readyForRush() bool { return f.count >= min(rushProcessors, f.most) }
-
 // note takes the cores that were busy in one period, and reports whether count has changed.
-func (f *fitter) note(busy float64, queueing, rushing bool) bool {
+func (f *fitter) note(busy float64, queueing bool) bool {
 	was, half := f.count, max(f.count/2, min(leastProcessors, f.most))
 	switch {
-	case queueing, busy > busyShare*float64(f.count), rushing && !f.readyForRush():
+	case queueing || busy > min(busyShare*float64(f.count), float64(f.count-spareProcessors)):
 		f.count, f.calm = min(2*f.count, f.most), 0
-	case busy > calmShare*float64(half), rushing && half < rushProcessors:
+	case busy > min(calmShare*float64(half), float64(half-spareProcessors)-0.5):
 		f.calm = 0
 	default:
 		if f.calm++; f.calm >= calmPeriods {

@@ -9,8 +9,8 @@ const (
 	// dearGap is the same for a heap that is dear to mark. Reads are slower during a collection, which then
 	// takes a few tenths of a second, so this keeps them to about one in a hundred.
 	dearGap = 30 * time.Second
-	// rushPoll is how often the pacer of such a heap looks whether a fleet is connecting.
-	rushPoll = 100 * time.Millisecond
+	// heapPoll is how often the pacer of such a heap looks how far it has grown.
+	heapPoll = 100 * time.Millisecond
 )
 
 // For hugepages.go.

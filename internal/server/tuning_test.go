@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -20,29 +21,25 @@ import (
 func TestOnlyABusyHeapThatIsSmallOrDearIsCollectedLessOften(t *testing.T) {
 	const mb, most = 1 << 20, 256 << 20
 	for name, c := range map[string]struct {
-		heap            heapSize
-		small, spare    float64
-		percent, inRush int
+		heap         heapSize
+		small, spare float64
+		percent      int
 	}{
-		"idle":                      {heapSize{10 * mb, 5 * mb, 0.1 * mb}, most, spareHeap, 100, 0},
-		"lightly used":              {heapSize{10 * mb, 5 * mb, 6 * mb}, most, spareHeap, 300, 0},
-		"busy":                      {heapSize{64 * mb, 32 * mb, 500 * mb}, most, spareHeap, 300, 0},
-		"large":                     {heapSize{200 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100, 0},
-		"larger than the bound":     {heapSize{2000 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100, 0},
-		"in little memory":          {heapSize{20 * mb, 10 * mb, 500 * mb}, most / 8, 0, 100, 0},
-		"empty":                     {heapSize{0, 0, 500 * mb}, most, spareHeap, 6400, 0},
-		"dear":                      {heapSize{400 * mb, 148 * mb, 100 * mb}, most, spareHeap, 350, 440},
-		"dear and idle":             {heapSize{400 * mb, 148 * mb, 1 * mb}, most, spareHeap, 100, 140},
-		"dear, with little to give": {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 100 * mb, 120, 150},
-		"dear, with none to give":   {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 0, 100, 0},
-		"very dear":                 {heapSize{4096 * mb, 4096 * mb, 500 * mb}, most, spareHeap, 150, 200},
+		"idle":                      {heapSize{10 * mb, 5 * mb, 0.1 * mb}, most, spareHeap, 100},
+		"lightly used":              {heapSize{10 * mb, 5 * mb, 6 * mb}, most, spareHeap, 300},
+		"busy":                      {heapSize{64 * mb, 32 * mb, 500 * mb}, most, spareHeap, 300},
+		"large":                     {heapSize{200 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100},
+		"larger than the bound":     {heapSize{2000 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100},
+		"in little memory":          {heapSize{20 * mb, 10 * mb, 500 * mb}, most / 8, 0, 100},
+		"empty":                     {heapSize{0, 0, 500 * mb}, most, spareHeap, 6400},
+		"dear":                      {heapSize{400 * mb, 148 * mb, 100 * mb}, most, spareHeap, 530},
+		"dear and idle":             {heapSize{400 * mb, 148 * mb, 1 * mb}, most, spareHeap, 180},
+		"dear, with little to give": {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 100 * mb, 170},
+		"dear, with none to give":   {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 0, 100},
+		"very dear":                 {heapSize{4096 * mb, 4096 * mb, 500 * mb}, most, spareHeap, 250},
 	} {
-		plan, inRush := c.heap.plan(c.small, c.spare), 0
-		if plan.inRush > 0 {
-			inRush = plan.duringRush().percent()
-		}
-		if plan.percent() != c.percent || inRush != c.inRush {
-			t.Errorf("%s: GOGC is %d, and %d in a rush; want %d and %d", name, plan.percent(), inRush, c.percent, c.inRush)
+		if got := c.heap.plan(c.small, c.spare).percent(); got != c.percent {
+			t.Errorf("%s: GOGC is %d, want %d", name, got, c.percent)
 		}
 	}
 }
@@ -76,14 +73,24 @@ func TestThePacerSetsTheRuntime(t *testing.T) {
 	}
 }
 
-func TestProcessorsAreReadyWhileAFleetConnects(t *testing.T) {
-	for most, want := range map[int]int{8: 8, 32: rushProcessors} {
-		fit := fitter{count: leastProcessors, most: most}
-		for period := range 3 * calmPeriods {
-			if fit.note(1, false, true); fit.count != want {
-				t.Fatalf("period %d: %d of %d processors, want %d", period, fit.count, most, want)
-			}
+func TestADearHeapIsCollectedWellBeforeItsGoalAndLaterInARush(t *testing.T) {
+	const mb = 1 << 20
+	plan := heapSize{400 * mb, 148 * mb, 100 * mb}.plan(smallHeap, spareHeap)
+	for _, c := range []struct {
+		grown        float64
+		calm, inRush bool
+	}{{1300 * mb, false, false}, {1400 * mb, true, false}, {1760 * mb, true, true}} {
+		if plan.due(c.grown, false) != c.calm || plan.due(c.grown, true) != c.inRush {
+			t.Errorf("%+v is wrong for %+v", c, plan)
 		}
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	p := pacer{plan: heapPlan{room: 1, reserve: 1}}
+	if !p.awaitCollection(ctx) {
+		t.Error("the pacer started no collection")
 	}
 }
 
@@ -94,12 +101,12 @@ func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
 		periods, want int
 	}{
 		{2, calmPeriods - 1, 32}, {12, 1, 32}, {2, calmPeriods - 1, 32}, {2, 1, 16},
-		{2, 10 * calmPeriods, leastProcessors},
+		{2, 10 * calmPeriods, 8}, {1, 10 * calmPeriods, leastProcessors}, {2.5, 1, 12}, {1, calmPeriods, leastProcessors},
 		{5.5, 1, 12}, {5.5, 10 * calmPeriods, 12},
 		{11, 1, 24}, {23, 1, 32}, {32, 1, 32},
 	} {
 		for range step.periods {
-			fit.note(step.busy, false, false)
+			fit.note(step.busy, false)
 		}
 		if fit.count != step.want {
 			t.Errorf("step %d: %d processors, want %d", i, fit.count, step.want)
@@ -121,7 +128,7 @@ func TestProcessorsGrowWhenGoroutinesQueue(t *testing.T) {
 	}
 	crowd.Wait()
 	fit := fitter{count: leastProcessors, most: 32}
-	if !fit.note(1, waits.queueing(), false) {
+	if !fit.note(1, waits.queueing()) {
 		t.Errorf("still %d processors after %d long waits of %d", fit.count, waits.long, waits.all)
 	}
 }
@@ -132,7 +139,7 @@ func TestProcessorsAreKeptWhileRequestsQueueInTheirSockets(t *testing.T) {
 	fit := fitter{count: 16, most: 16}
 	for range 2 * calmPeriods {
 		cores.NoteQueue(time.Now().Add(-time.Second))
-		if fit.note(3, waits.queueing(), false) {
+		if fit.note(3, waits.queueing()) {
 			t.Fatalf("a replica that gets few cores from a busy machine went down to %d processors", fit.count)
 		}
 	}
