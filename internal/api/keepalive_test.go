@@ -126,7 +126,8 @@ func TestOnlyAPlainKeepAliveIsDecodedQuickly(t *testing.T) {
 		if id, ok := decodeLeaseID(encoded); !ok || id != want {
 			t.Errorf("lease %d is read as %d, %t", want, id, ok)
 		}
-		for _, other := range [][]byte{nil, encoded[:1], encoded[:len(encoded)-1], slices.Concat(encoded, encoded), {2 << 3, 1}} {
+		others := [][]byte{nil, encoded[:1], encoded[:len(encoded)-1], slices.Concat(encoded, encoded), {2 << 3, 1}}
+		for _, other := range others {
 			if id, ok := decodeLeaseID(other); ok {
 				t.Errorf("%x is read as lease %d", other, id)
 			}

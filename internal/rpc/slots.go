@@ -67,7 +67,8 @@ func (h *handshakeSlots) give(slot *cores.Turn) {
 	h.grant(time.Now())
 }
 
-// grant hands out the slots that are open. It needs no timer: while any request waits, a slot is in use, and will be given back.
+// grant hands out the slots that are open. It needs no timer:
+// while any request waits, a slot is in use, and will be given back.
 func (h *handshakeSlots) grant(now time.Time) {
 	h.review(now)
 	for len(h.begun)+len(h.fresh) > 0 && h.all-len(h.free) < h.open {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// spareProcessors are for a scan, a flush, a collection or a fleet's handshakes, which come too suddenly for a doubling.
+	// spareProcessors are for a scan, a flush, a collection or handshakes, which come too suddenly for a doubling.
 	spareProcessors = 4
 	leastProcessors = spareProcessors + 2
 	// Processors double when they are over busyShare in use, or fewer are spare. They halve after
