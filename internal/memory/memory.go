@@ -28,8 +28,12 @@ func Budget(bytes int64) int64 { return budgetWithin(Limit(), bytes) }
 // That is all of them with 8 GiB for the process, and none with 1 GiB.
 func Spare(bytes int64) int64 { return spareWithin(min(Limit(), installed()), bytes) }
 
-// CanCache reports whether the kernel could keep files of that size in memory. A cgroup leaves them about as much as Limit.
-func CanCache(bytes int64) bool { return bytes < min(Limit(), installed()/4*3) }
+// CanCache reports whether the kernel could keep files of that size in memory.
+func CanCache(bytes int64) bool { return bytes < Cacheable() }
+
+// Cacheable returns how many bytes of files the kernel could keep in memory.
+// A cgroup leaves them about as much as Limit.
+func Cacheable() int64 { return min(Limit(), installed()/4*3) }
 
 // installed is the machine's memory, or zero if that is not known.
 var installed = sync.OnceValue(func() int64 {

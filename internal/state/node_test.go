@@ -80,7 +80,7 @@ func (n *node) check(err error) {
 func (n *node) open() {
 	var err error
 	n.Handle, err = backend.Open(backend.Options{
-		Dir: n.dir, Quota: 8 << 30, Sweep: n.sweep,
+		Dir: n.dir, Quota: 8 << 30, Sweep: n.sweep, MayUpgrade: MayUpgradeFile,
 		Fail:   func(err error) { n.t.Errorf("the backend failed: %v", err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})

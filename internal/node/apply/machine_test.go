@@ -39,7 +39,8 @@ func newMachineSweeping(
 	t testing.TB, dir string, version compat.Version, sweep func(*backend.Sweep) (bool, error),
 ) *machine {
 	file, err := backend.Open(backend.Options{
-		Dir: dir, Quota: 8 << 30, Sweep: sweep, Fail: func(err error) { t.Error(err) },
+		Dir: dir, Quota: 8 << 30, Sweep: sweep, MayUpgrade: state.MayUpgradeFile,
+		Fail:   func(err error) { t.Error(err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	check(t, err)

@@ -116,7 +116,7 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.Backend, err = backend.Open(backend.Options{
 		Dir: live.State(), Quota: o.Quota, Sweep: state.Sweep, Convert: state.Convert,
-		Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
+		MayUpgrade: state.MayUpgradeFile, Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
 	})
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func New(t testing.TB) *Store {
 func NewAt(t testing.TB, version compat.Version) *Store {
 	t.Helper()
 	handle, err := backend.Open(backend.Options{
-		Dir: t.TempDir(), Quota: 1 << 30, Sweep: state.Sweep,
+		Dir: t.TempDir(), Quota: 1 << 30, Sweep: state.Sweep, MayUpgrade: state.MayUpgradeFile,
 		Fail:   func(err error) { t.Errorf("backend failed: %v", err) },
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})

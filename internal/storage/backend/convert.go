@@ -60,7 +60,8 @@ func (c *Conversion) commit() error {
 // convert returns a new, synced file under a temporary name, which holds what a file of format 2 does.
 func (h *Handle) convert(ctx context.Context, old *format2.File) (*base, error) {
 	began := time.Now()
-	h.opts.Logger.Info("converting a state file", "from_format", format2.Format, "to_format", btree.Format, "bytes", old.Size())
+	h.opts.Logger.Info("converting a state file",
+		"from_format", format2.Format, "to_format", btree.OldestFormat, "bytes", old.Size())
 	if err := old.Verify(ctx); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ const (
 	historyBucket        = Records
 
 	keyCount = 100
+	// upgradeIndex is the entry from which a file may have the newest format.
+	upgradeIndex = 20
 	// watchdog is how long a step may take before it counts as a deadlock.
 	watchdog = 30 * time.Second
 )
@@ -128,6 +130,7 @@ func (r *replica) open() error {
 	h, err := open(Options{
 		Dir: r.dir, Quota: 1 << 30, Logger: slog.New(slog.DiscardHandler), Metrics: r.registry,
 		Fail: func(err error) { failures <- err }, Convert: copyEntries,
+		MayUpgrade: func(next Reader) (bool, error) { return next.Mark().Index >= upgradeIndex, nil },
 		Sweep: func(s *Sweep) (bool, error) {
 			if hook := r.beforeSweep.Load(); hook != nil {
 				(*hook)(s)

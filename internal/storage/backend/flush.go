@@ -8,8 +8,8 @@ import (
 )
 
 // flush commits the waiting changes, some steps of compaction, and whatever the
-// cleaner has done. It returns the bytes of the changes.
-func (g *generation) flush() (int, error) {
+// cleaner has done. It returns the bytes of the changes, and of the pages that they have replaced.
+func (g *generation) flush() (flushed int, err error) {
 	g.flushDue = nil
 	g.drawNextFlush()
 	frozen := time.Now()
@@ -24,8 +24,14 @@ func (g *generation) flush() (int, error) {
 	if changes != noChanges || removals.size() > 0 || g.cleaning.Commit {
 		began, batch := time.Now(), batchOf(mark, changes)
 		removals.addTo(batch)
+		if err := g.upgrade(removals); err != nil {
+			return 0, err
+		}
 		if err := g.file.commit(&g.base, batch); err != nil {
 			return 0, err
+		}
+		if changes != noChanges {
+			flushed = changes.bytes + int(g.file.engine.PageBytes())
 		}
 		g.growth.follow(g.handle.limits, flushReport{frozen, changes.bytes, g.file.engine.PageBytes(), g.replaying.Load()})
 		g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
@@ -33,7 +39,20 @@ func (g *generation) flush() (int, error) {
 		g.cleaning.More, g.cleaning.Commit = true, false
 	}
 	g.rebase()
-	return changes.bytes, nil
+	return flushed, nil
+}
+
+// upgrade gives the next commit the newest format, if the state that it will hold allows that.
+func (g *generation) upgrade(next Reader) error {
+	mayUpgrade := g.handle.opts.MayUpgrade
+	if mayUpgrade == nil || g.base.snapshot.Format() == btree.NewestFormat {
+		return nil
+	}
+	allowed, err := mayUpgrade(next)
+	if allowed && err == nil {
+		g.file.engine.Upgrade()
+	}
+	return err
 }
 
 // batchOf returns an overlay's changes.

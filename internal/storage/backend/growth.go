@@ -8,7 +8,7 @@ import (
 )
 
 // A growth is what a heavy load of small, scattered writes adds to the size of a flush. Each flush
-// rewrites pages all over the index, so one that is four times as large writes half as many for each change.
+// rewrites pages all over the index, so a larger one writes fewer for each change.
 type growth struct {
 	added atomic.Int64
 	last  time.Time // when the last flush began
@@ -23,7 +23,7 @@ type flushReport struct {
 }
 
 // Flushes grow only while pages are at least this share of their changes. Large values would gain nothing.
-const worthwhilePages = 8
+const worthwhilePages = 16
 
 func (g *growth) bytes() int { return int(g.added.Load()) }
 

@@ -27,6 +27,9 @@ type Options struct {
 	// Sweep takes one small step of compaction on a file, and reports whether
 	// more remain. Each file's flusher calls it, so two calls may overlap.
 	Sweep func(*Sweep) (more bool, err error)
+	// MayUpgrade reports whether a file that holds this state may take the newest format,
+	// which earlier releases cannot read. If it is nil, each file keeps the format that it has.
+	MayUpgrade func(Reader) (bool, error)
 	// Convert copies the state in a file of format 2 to a new file.
 	Convert func(*Conversion) error
 	// Fail is told, once, of damage or a failed commit or read. It may be called on
@@ -158,6 +161,12 @@ func (h *Handle) Size() (file, inUse int64) {
 	usage := h.view.Load().base.usage
 	return usage.File, usage.Live
 }
+
+// A Part is one reason for which bytes are written to the file.
+type Part = btree.Part
+
+// Usage returns how the live file's bytes were spent at its last commit.
+func (h *Handle) Usage() btree.Usage { return h.view.Load().base.usage }
 
 // Unflushed returns about the bytes of the published changes that Size does not count yet.
 func (h *Handle) Unflushed() int64 { return h.view.Load().overlayBytes() }

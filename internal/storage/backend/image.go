@@ -30,7 +30,7 @@ func OpenFile(path string) (*Image, error) {
 	}
 	b, err := newFile(raw, btree.NewCache(cacheSize()), btree.Open)
 	if err == nil {
-		return &Image{b.reader(), btree.Format, b.snapshot.Sealed(), b.snapshot.Verify, func() error {
+		return &Image{b.reader(), int(b.snapshot.Format()), b.snapshot.Sealed(), b.snapshot.Verify, func() error {
 			b.release()
 			return b.file.close()
 		}}, nil

@@ -214,6 +214,7 @@ func (o *overlay) repeatOn(other *overlay) {
 	var key [RecordKeySize]byte
 	for _, r := range o.records[o.inherited:] {
 		other.set(Records, change{key: appendRecordKey(key[:0], r.ID), value: r.Data})
+		other.records[len(other.records)-1] = r // with its hint
 	}
 	for b, nodes := range o.series.touched {
 		for _, n := range nodes {

@@ -3,8 +3,6 @@ package btree
 import (
 	"sync"
 	"syscall"
-
-	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // An allocator gives out a file's space to the goroutines of a commit, and to a Merge beside them.
@@ -16,7 +14,7 @@ type allocator struct {
 	mu      sync.Mutex
 	space   space
 	length  int64
-	written int64
+	written Written
 	extents uint64 // how many have been given a number
 }
 
@@ -55,18 +53,19 @@ func (a *allocator) allocate(size int, reserved run) (run, error) {
 }
 
 // writeTo puts whole blocks into free space, in exchange for what was reserved.
-func (a *allocator) writeTo(device Device, step vfs.Step, blocks []byte, reserved run) (offset int64, err error) {
+func (a *allocator) writeTo(device Device, part Part, blocks []byte, reserved run) (offset int64, err error) {
 	r, err := a.allocate(len(blocks), reserved)
 	if err != nil {
 		return 0, err
 	}
-	if err := device.WriteAt(step, blocks, r.offset); err != nil {
+	if err := device.WriteAt(part.step(), blocks, r.offset); err != nil {
 		a.free(r)
 		return 0, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.length, a.written = max(a.length, r.end()), a.written+r.size
+	a.length = max(a.length, r.end())
+	a.written[part] += r.size
 	return r.offset, nil
 }
 
@@ -74,4 +73,10 @@ func (a *allocator) fileLength() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.length
+}
+
+func (a *allocator) writtenSoFar() Written {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.written
 }

@@ -3,15 +3,13 @@ package btree
 import (
 	"cmp"
 	"math/rand/v2"
-
-	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
 // An appender turns a stream of records into new extents, and writes each as it fills.
 type appender struct {
 	file    *File
 	device  Device
-	step    vfs.Step
+	part    Part
 	written []*extent
 
 	// The extent that is being filled. Its records start at maxTableSize in the
@@ -49,7 +47,7 @@ func (a *appender) seal() error {
 	t := table(whole[:a.table.size()])
 	a.table.fill(t, a.salt)
 	a.table.reset()
-	offset, err := f.writeTo(a.device, a.step, whole, a.reserved)
+	offset, err := f.writeTo(a.device, a.part, whole, a.reserved)
 	if a.reserved = (run{}); err != nil {
 		return err
 	}

@@ -28,11 +28,12 @@ func agedFile(b *testing.B) *Snapshot {
 	b.Cleanup(func() { f.must(raw.Close()) })
 	f.file, f.last, err = Create(raw, NewCache(*benchCache))
 	f.must(err)
+	f.file.Upgrade()
 	write := func(numbers []int) {
 		var batch Batch
 		for _, n := range numbers {
 			f.lastID.Major++
-			batch.Records = append(batch.Records, Record{f.lastID, make([]byte, 256+n%64)})
+			batch.Records = append(batch.Records, Record{ID: f.lastID, Data: make([]byte, 256+n%64)})
 			batch.Trees[0] = append(batch.Trees[0], Change{Key: fleetKey(nil, n), Value: make([]byte, 24), Weight: 1})
 		}
 		f.last.Release()

@@ -22,7 +22,6 @@ type block struct {
 	allocated uint32
 	length    uint32 // of the bytes
 	slots     uint32 // in the index
-	prefix    uint16 // the length of what the page's keys share, which is not hashed
 	placeBits uint8
 	kind      blockKind
 }
@@ -40,6 +39,14 @@ const (
 
 var indexSeed = maphash.MakeSeed()
 
+// A hashedKey is a key that is ready for any block's index.
+type hashedKey struct {
+	bytes []byte
+	hash  uint64
+}
+
+func hashed(key []byte) hashedKey { return hashedKey{key, maphash.Bytes(indexSeed, key)} }
+
 // newBlock copies data, which has been checked.
 func newBlock(key cacheKey, kind blockKind, data []byte) *block {
 	var p page
@@ -47,7 +54,7 @@ func newBlock(key cacheKey, kind blockKind, data []byte) *block {
 		p = parsePage(data)
 	}
 	slots := 0
-	if p.count > 0 && p.count < math.MaxUint16 && len(p.prefix) <= math.MaxUint16 {
+	if p.count > 0 && p.count < math.MaxUint16 {
 		slots = p.count + p.count/2 + 1
 	}
 	const alignment = 8
@@ -87,17 +94,18 @@ func (b *block) size() int64 {
 }
 
 // home returns the first slot in which to look for a key, and the bits that its own has above the place.
-func (b *block) home(suffix []byte) (slot int, mark uint16) {
-	hash := maphash.Bytes(indexSeed, suffix)
-	return int((hash >> 32) * uint64(b.slots) >> 32), uint16(hash) << b.placeBits
+func (b *block) home(key hashedKey) (slot int, mark uint16) {
+	return int((key.hash >> 32) * uint64(b.slots) >> 32), uint16(key.hash) << b.placeBits
 }
 
 func (b *block) fillIndex(p *page) {
-	b.prefix, b.placeBits = uint16(len(p.prefix)), uint8(bits.Len(uint(p.count)))
-	index := b.index()
+	const usualKey = 128
+	b.placeBits = uint8(bits.Len(uint(p.count)))
+	index, key := b.index(), append(make([]byte, 0, usualKey), p.prefix...)
 	for i := range p.count {
 		suffix, _ := p.cut(i)
-		slot, mark := b.home(suffix)
+		key = append(key[:len(p.prefix)], suffix...)
+		slot, mark := b.home(hashed(key))
 		for index[slot] != 0 {
 			if slot++; slot == len(index) {
 				slot = 0
@@ -108,21 +116,22 @@ func (b *block) fillIndex(p *page) {
 }
 
 // find returns a key's value in the page. A nil block has no keys.
-func (b *block) find(key []byte) (value []byte, found bool) {
-	if b == nil || len(key) < int(b.prefix) {
+func (b *block) find(key hashedKey) (value []byte, found bool) {
+	if b == nil {
 		return nil, false
 	} else if b.slots == 0 {
 		p := b.page()
-		return p.find(key)
+		return p.find(key.bytes)
 	}
-	for slot, mark := b.home(key[b.prefix:]); ; {
+	for slot, mark := b.home(key); ; {
 		var place int
 		if slot, place = b.probe(slot, mark); place < 0 {
 			return nil, false
 		}
 		p := b.page()
-		if suffix, value := p.entry(place); bytes.Equal(suffix, key[b.prefix:]) {
-			return value, bytes.HasPrefix(key, p.prefix)
+		suffix, value := p.entry(place)
+		if rest, ok := bytes.CutPrefix(key.bytes, p.prefix); ok && bytes.Equal(rest, suffix) {
+			return value, true
 		}
 	}
 }
@@ -141,7 +150,7 @@ func (b *block) probe(slot int, mark uint16) (next, place int) {
 }
 
 // prefetchSearch asks the processor for what a search for a key begins with, so that those misses overlap.
-func (b *block) prefetchSearch(key []byte) {
+func (b *block) prefetchSearch(key hashedKey) {
 	const leafHead = 512 // about all that comes before the entries
 	switch {
 	case b == nil:
@@ -149,19 +158,19 @@ func (b *block) prefetchSearch(key []byte) {
 		memory.PrefetchBytes(b.whole()[:min(b.allocated, leafHead)])
 	case b.kind == branchBlock:
 		memory.PrefetchBytes(b.bytes()[:min(b.length, blockSize)])
-	case b.slots > 0 && len(key) >= int(b.prefix):
-		slot, _ := b.home(key[b.prefix:])
+	case b.slots > 0:
+		slot, _ := b.home(key)
 		memory.Prefetch(&b.index()[slot])
 	}
 }
 
 // prefetchEntry asks for the entry that is likely to be a key's.
-func (b *block) prefetchEntry(key []byte) {
+func (b *block) prefetchEntry(key hashedKey) {
 	const usualEntry = 64
-	if b == nil || b.slots == 0 || len(key) < int(b.prefix) {
+	if b == nil || b.slots == 0 {
 		return
 	}
-	if _, place := b.probe(b.home(key[b.prefix:])); place >= 0 {
+	if _, place := b.probe(b.home(key)); place >= 0 {
 		p := b.page()
 		rest := p.body[p.offset(place):]
 		memory.PrefetchBytes(rest[:min(len(rest), usualEntry)])

@@ -65,13 +65,13 @@ func TestIndexFindsExactlyThePagesKeys(t *testing.T) {
 		}
 		b := newBlock(cacheKey{}, bufferBlock, entries.all().appendPage(nil))
 		for n := range 2 * count {
-			value, found := b.find(fmt.Appendf(nil, "prefix/%06d", n))
+			value, found := b.find(hashed(fmt.Appendf(nil, "prefix/%06d", n)))
 			if found != (n%2 == 0) || found && string(value) != fmt.Sprint(n/2) {
 				t.Fatalf("of %d keys, number %d gives %q and %t", count, n, value, found)
 			}
 		}
 		for _, key := range []string{"", "prefix", "prefiy/000000", "prefix/0000000"} {
-			if _, found := b.find([]byte(key)); found {
+			if _, found := b.find(hashed([]byte(key))); found {
 				t.Fatalf("among %d keys, %q is found", count, key)
 			}
 		}

@@ -2,6 +2,7 @@ package btree
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
@@ -11,7 +12,7 @@ import (
 // seldom die, stay apart from new ones.
 type cleaner struct {
 	file *File
-	died [heapCount]int64 // bytes, since the last commit
+	died [poolCount]int64 // bytes, since the last commit
 	// shrinking is set while extents are moved away from the end of the file.
 	shrinking bool
 	// stuck counts the commits since the last extent that could be moved, and no
@@ -25,12 +26,12 @@ type cleaner struct {
 	merging     *Merge // between BeginClean and EndClean
 }
 
-// garbageShares is how much garbage each heap may hold for each live byte. Less
+// garbageShares is how much garbage each pool may hold for each live byte. Less
 // costs more writing. The trees are small beside the records, and change faster.
-var garbageShares = [heapCount]float64{branchHeap: 1, leafHeap: 0.5, recordHeap: 0.17}
+var garbageShares = [poolCount]float64{branchHeap: 2, leafHeap: 0.5, recordHeap: 0.17}
 
 const (
-	// garbageSlack is garbage that no heap is cleaned for.
+	// garbageSlack is garbage that no pool is cleaned for.
 	garbageSlack = 2 << 20
 	// Merging an extent that an old snapshot holds frees nothing yet, so the cleaner
 	// leaves those alone until garbage is this many times what it allows.
@@ -50,7 +51,7 @@ const (
 	// A merge that frees a megabyte, and bargain times what it writes, is always made.
 	bargain = 4
 
-	// A death counts half once this share of its heap has died since.
+	// A death counts half once this share of its pool has died since.
 	deathHalfLife = 1.0 / 32
 )
 
@@ -89,12 +90,12 @@ type Goal struct{ Free, Write int64 }
 // a Merge, the caller must have that copied and then call EndClean, before any other step of the cleaner.
 func (f *File) BeginClean(goal Goal) (Cleaning, *Merge, error) {
 	f.reclaim()
-	before := f.written
+	before := f.written.total()
 	step, err := f.cleaner.step(goal)
 	if m := f.cleaner.merging; m != nil {
 		return step, m, nil
 	}
-	step.Written = f.written - before
+	step.Written = f.written.total() - before
 	step, err = f.endStep(step, err)
 	return step, nil, err
 }
@@ -137,11 +138,11 @@ func (c *cleaner) step(goal Goal) (Cleaning, error) {
 	if c.purge != nil && c.purge.phase < shrinkPhase {
 		return c.stepPurge()
 	}
-	var needs [heapCount]need
+	var needs [poolCount]need
 	var excess int64
-	for heap := range needs {
-		needs[heap] = c.needOf(heap)
-		excess += needs[heap].excess
+	for pool := range needs {
+		needs[pool] = c.needOf(pool)
+		excess += needs[pool].excess
 	}
 	if excess < pressingExcess || c.purge != nil {
 		if step, err := c.shrink(); err != nil || step.More {
@@ -156,13 +157,13 @@ func (c *cleaner) step(goal Goal) (Cleaning, error) {
 	return m.step, nil
 }
 
-// plan takes the best window of the first heap that has one, and more for as long as the goal asks.
-func (c *cleaner) plan(needs [heapCount]need, goal Goal) *Merge {
+// plan takes the best window of the first pool that has one, and more for as long as the goal asks.
+func (c *cleaner) plan(needs [poolCount]need, goal Goal) *Merge {
 	m := newMerge(c.file)
-	for heap, n := range needs {
+	for pool, n := range needs {
 		left := n.excess
-		for _, w := range choose(c.file.heaps[heap].extents, n) {
-			m.add(heap, w.first, w.end)
+		for _, w := range choose(c.file.pool(pool), n) {
+			m.add(pool+w.heap, w.first, w.end)
 			m.step.Freed, m.step.Written = m.step.Freed+w.garbage, m.step.Written+w.live
 			if m.step.Freed >= goal.Free || m.step.Written >= goal.Write {
 				return m
@@ -178,12 +179,13 @@ func (c *cleaner) plan(needs [heapCount]need, goal Goal) *Merge {
 // committed ages what the cleaner knows of deaths.
 func (c *cleaner) committed() {
 	c.stuck++
-	for i, h := range c.file.heaps {
+	for i := range poolCount {
 		if c.died[i] == 0 {
 			continue
 		}
-		decay := math.Exp2(-float64(c.died[i]) / (deathHalfLife * float64(max(measure(h.extents).live, 1))))
-		for _, e := range h.extents {
+		pool := c.file.pool(i)
+		decay := math.Exp2(-float64(c.died[i]) / (deathHalfLife * float64(max(measure(extentsOf(pool)).live, 1))))
+		for e := range extentsOf(pool) {
 			e.deaths *= max(decay, 0.5) // the deaths of one large commit still say where the next will be
 		}
 		c.died[i] = 0
@@ -192,6 +194,7 @@ func (c *cleaner) committed() {
 
 // A window is neighbouring extents of a heap.
 type window struct {
+	heap          int // in its pool
 	first, end    int
 	live, garbage int64
 	deaths        float64
@@ -202,8 +205,8 @@ func (w *window) grow(e *extent) {
 	w.end, w.live, w.garbage, w.deaths = w.end+1, w.live+e.live(), w.garbage+e.garbage(), w.deaths+e.deaths
 }
 
-func measure(extents []*extent) (w window) {
-	for _, e := range extents {
+func measure(extents iter.Seq[*extent]) (w window) {
+	for e := range extents {
 		w.grow(e)
 	}
 	return w
@@ -214,26 +217,26 @@ func (w *window) gain() int64 {
 	return w.garbage + extentCost*(int64(w.end-w.first)-(w.live+usualExtent-1)/usualExtent)
 }
 
-// A need is how much more garbage a heap has than it may, among the extents that were written after a commit.
+// A need is how much more garbage a pool has than it may, among the extents that were written after a commit.
 type need struct {
 	excess int64
 	after  uint64
 }
 
-func (c *cleaner) needOf(heap int) need {
-	extents, pinned := c.file.heaps[heap].extents, c.newestOldPin()
+func (c *cleaner) needOf(pool int) need {
+	pinned := c.newestOldPin()
 	var all, unpinned window
-	for _, e := range extents {
+	for e := range extentsOf(c.file.pool(pool)) {
 		if all.grow(e); e.born > pinned {
 			unpinned.grow(e)
 		}
 	}
 	var leeway int64
-	if heap == recordHeap {
+	if pool == recordHeap {
 		leeway = c.leeway
 	}
 	over := func(w window, factor float64) int64 {
-		return max(w.garbage-leeway-int64(factor*(garbageShares[heap]*float64(w.live)+garbageSlack)), 0)
+		return max(w.garbage-leeway-int64(factor*(garbageShares[pool]*float64(w.live)+garbageSlack)), 0)
 	}
 	if excess := over(all, pinnedGarbageFactor); excess > over(unpinned, 1) {
 		return need{excess: excess}
@@ -242,14 +245,19 @@ func (c *cleaner) needOf(heap int) need {
 }
 
 // choose returns the windows that are worth merging, the best first. None overlaps another.
-func choose(extents []*extent, n need) []window {
-	windows, taken := candidates(extents, n), make([]bool, len(extents))
+func choose(pool []heap, n need) []window {
+	var windows []window
+	all, taken := measure(extentsOf(pool)), make([][]bool, len(pool))
+	for i, h := range pool {
+		windows = append(windows, candidates(i, h.extents, all, n)...)
+		taken[i] = make([]bool, len(h.extents))
+	}
 	slices.SortFunc(windows, func(a, b window) int { return cmp.Or(cmp.Compare(b.score, a.score), a.first-b.first) })
 	chosen := windows[:0]
 	for _, w := range windows {
-		if !slices.Contains(taken[w.first:w.end], true) {
+		if !slices.Contains(taken[w.heap][w.first:w.end], true) {
 			for i := w.first; i < w.end; i++ {
-				taken[i] = true
+				taken[w.heap][i] = true
 			}
 			chosen = append(chosen, w)
 		}
@@ -257,14 +265,13 @@ func choose(extents []*extent, n need) []window {
 	return chosen
 }
 
-// candidates returns the best window that starts at each extent, if any is worth merging.
-func candidates(extents []*extent, n need) (windows []window) {
-	all := measure(extents)
+// candidates returns the best window that starts at each extent of a heap, if any is worth merging.
+func candidates(heap int, extents []*extent, all window, n need) (windows []window) {
 	// An extent whose records are still dying fast gets cheaper to clean by waiting.
 	// So the best window is not the emptiest, but the one that would gain least from that.
 	usualDeaths := (all.deaths + 1) / float64(all.live+1)
 	for first := range extents {
-		w, best := window{first: first, end: first}, window{}
+		w, best := window{heap: heap, first: first, end: first}, window{}
 		for w.end < min(first+maxWindow, len(extents)) && extents[w.end].born > n.after {
 			w.grow(extents[w.end])
 			gain, written := w.gain(), float64(w.live+extentCost)

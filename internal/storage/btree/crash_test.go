@@ -178,7 +178,7 @@ func TestOneDamagedRootLosesNoCommit(t *testing.T) {
 
 func TestLaterFormatIsNotDamage(t *testing.T) {
 	device := newFixture(t, 1).device
-	order.PutUint32(device.data[len(rootMagic):], Format+1)
+	order.PutUint32(device.data[len(rootMagic):], uint32(NewestFormat)+1)
 	order.PutUint32(device.data[rootSize-checksumSize:], checksum(device.data[:rootSize-checksumSize]))
 	if _, _, err := Open(device, NewCache(0)); !errors.Is(err, vfs.ErrVersion) || errors.Is(err, vfs.ErrDamaged) {
 		t.Fatal(err)

@@ -52,7 +52,7 @@ func smallFile(t *testing.T) *fixture {
 	f.commit()
 	f.trees[0][key(0, 3)], f.trees[0][key(0, 29)], f.records[f.model.ids()[5]] = cell{}, cell{[]byte("new"), 2}, nil
 	f.commit()
-	if f.last.trees[0].top.buffer.serial == 0 {
+	if f.last.trees[0].top.depth == 0 {
 		t.Fatal("the file has no buffer")
 	}
 	return f
@@ -61,7 +61,30 @@ func smallFile(t *testing.T) *fixture {
 // Promises: disk-4.
 func TestEveryFlippedBitIsFoundOrHarmless(t *testing.T) {
 	t.Parallel()
-	f, found := smallFile(t), 0
+	smallFile(t).flipEveryBit()
+}
+
+// Promises: disk-4.
+func TestEveryFlippedBitOfAFileUnderAHeavyLoadIsFoundOrHarmless(t *testing.T) {
+	t.Parallel()
+	f := smallFile(t)
+	f.sorts = true
+	f.add([]byte("it's brief"))
+	for n := 0; f.last.trees[0].height == groupHeight || f.last.root.Base.Size == 0; n++ {
+		if n == 100 {
+			t.Fatal("the file never has both a stack of buffers and a short manifest")
+		}
+		f.trees[0][key(0, n%30)] = cell{[]byte("newer"), 3}
+		f.commit()
+	}
+	if len(f.last.heaps[briefHeap].extents) == 0 {
+		t.Fatal("the file has no brief record")
+	}
+	f.flipEveryBit()
+}
+
+func (f *fixture) flipEveryBit() {
+	found := 0
 	for offset := range f.device.data {
 		if rest := f.device.data[offset:min(offset+64, len(f.device.data))]; offset%61 != 0 && len(bytes.Trim(rest, "\x00")) == 0 {
 			continue // of padding, a sample is enough
@@ -74,7 +97,7 @@ func TestEveryFlippedBitIsFoundOrHarmless(t *testing.T) {
 		}
 	}
 	if found < 6000 {
-		t.Fatalf("only %d flips were found, in a file with 6,000 bytes of values", found)
+		f.t.Fatalf("only %d flips were found, in a file with 6,000 bytes of values", found)
 	}
 }
 

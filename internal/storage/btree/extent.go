@@ -17,11 +17,9 @@ type descriptor struct {
 
 // describe returns the descriptor of an extent with no dead records.
 func describe(t table, offset int64) descriptor {
-	first := t.start()
-	first.next()
 	size, count := uint32(t.dataSize()), uint32(t.count())
 	return descriptor{
-		First: first.id, Offset: offset, TableSize: uint32(len(t)), DataSize: size, Count: count,
+		First: t.first(), Offset: offset, TableSize: uint32(len(t)), DataSize: size, Count: count,
 		TableSum: checksum(t), LiveSize: size, LiveCount: count,
 	}
 }
@@ -47,6 +45,7 @@ type extent struct {
 	// The writer's own.
 	born, marked uint64  // the commits that wrote it, and that own this copy
 	deaths       float64 // bytes that have died lately
+	listed       int     // its place in the last whole manifest, counted from one, or zero if it is new or has changed
 }
 
 type bitmap []byte

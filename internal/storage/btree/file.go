@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,12 +19,15 @@ type File struct {
 	device  Device
 	root    root   // of the last commit, but with the number of any draft since
 	durable uint64 // the number of the last commit
+	base    baseManifest
 	pins    pins
 	cleaner cleaner
 
 	// syncing keeps a merge's sync apart from those of a commit. If it fails, it may have dropped the commit's writes.
 	syncing wait.Mutex
 	syncErr error
+
+	leastSorted int // the constant, except in tests
 
 	pageBytes int64    // that the last change wrote
 	deadPages []uint64 // that the last change has replaced
@@ -35,6 +37,8 @@ type File struct {
 type Record struct {
 	ID   ID
 	Data []byte
+	// Replaces is the Major of the record that this one supersedes, or zero. It hints at how long this will live.
+	Replaces uint64
 }
 
 // A Batch is what one commit changes. Each list is in order, and has a key or ID
@@ -48,12 +52,12 @@ type Batch struct {
 }
 
 func newFile(device Device, cache *Cache) *File {
-	f := &File{device: device, allocator: allocator{space: space{end: rootsSize}}}
+	f := &File{device: device, allocator: allocator{space: space{end: rootsSize}}, leastSorted: leastSorted}
 	s := &source{device: device, cache: cache, number: cache.files.Add(1)}
 	for i := range f.heaps {
 		f.heaps[i].source = s
 	}
-	f.cleaner.file = f
+	f.format, f.cleaner.file = OldestFormat, f
 	return f
 }
 
@@ -76,19 +80,19 @@ func Open(device Device, cache *Cache) (*File, *Snapshot, error) {
 	if f.length, err = device.Size(); err != nil {
 		return nil, nil, err
 	}
-	f.durable = f.root.Commit
-	manifest, err := readManifest(device, f.root, f.length)
-	if err != nil {
+	f.durable, f.base.born = f.root.Commit, f.root.Commit
+	if err := f.load(device, f.root, f.length); err != nil {
 		return nil, nil, err
 	}
-	if err := f.decodeManifest(manifest, f.length); err != nil {
-		return nil, nil, err
+	var used []run
+	for _, manifest := range f.root.manifests() {
+		used = append(used, manifest.run())
 	}
-	used := []run{f.root.manifestRun()}
-	for _, h := range f.heaps {
-		for _, e := range h.extents {
-			e.number, e.born, used = f.numberExtent(), f.root.Commit, append(used, e.run())
+	for e := range extentsOf(f.heaps[:]) {
+		if e.run().size > f.length-e.Offset {
+			return nil, nil, damaged("the file is truncated")
 		}
+		e.number, e.born, used = f.numberExtent(), f.root.Commit, append(used, e.run())
 	}
 	if f.space, err = newSpace(used); err != nil {
 		return nil, nil, err
@@ -106,6 +110,9 @@ func (f *File) Settle() error {
 	f.root.Sealed = false
 	return writeRoots(f.device, f.root, found, stepOpenRoot, stepOpenSync)
 }
+
+// Upgrade gives the file the newest format from the next commit on, for good. Nothing is rewritten.
+func (f *File) Upgrade() { f.format = NewestFormat }
 
 // Forget drops the file's pages from the cache. The caller closes the device.
 func (f *File) Forget() { f.source().cache.dropFile(f.source().number) }
@@ -180,7 +187,11 @@ func (f *File) dropDeadPages() {
 }
 
 func (f *File) changeRecords(device Device, records []Record) error {
-	a := appender{file: f, device: device, step: stepExtent}
+	var appenders [heapCount]appender
+	for heap := recordHeap; heap < heapCount; heap++ {
+		appenders[heap] = appender{file: f, device: device, part: NewRecords}
+	}
+	briefLife := f.briefLife(records)
 	for _, r := range records {
 		var err error
 		switch {
@@ -190,13 +201,16 @@ func (f *File) changeRecords(device Device, records []Record) error {
 			panic(fmt.Sprintf("btree: record %v of %d bytes cannot follow record %v", r.ID, len(r.Data), f.lastRecord))
 		default:
 			f.lastRecord = r.ID
-			err = a.add(record{r.ID, r.Data, r.ID.sum(r.Data)})
+			err = appenders[r.heap(briefLife)].add(record{r.ID, r.Data, r.ID.sum(r.Data)})
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return f.extend(recordHeap, &a)
+	if err := f.extend(recordHeap, &appenders[recordHeap]); err != nil {
+		return err
+	}
+	return f.extend(briefHeap, &appenders[briefHeap])
 }
 
 func (f *File) changeTrees(device Device, b *Batch) error {
@@ -217,9 +231,9 @@ func (f *File) changeTrees(device Device, b *Batch) error {
 	return u.finish()
 }
 
-func (f *File) kill(heap int, id ID) error {
-	size, err := f.heaps[heap].kill(id, f.nextCommit())
-	f.cleaner.died[heap] += int64(size)
+func (f *File) kill(pool int, id ID) error {
+	size, err := kill(f.pool(pool), id, f.nextCommit())
+	f.cleaner.died[pool] += int64(size)
 	return err
 }
 
@@ -256,13 +270,9 @@ func (f *File) retire(e *extent) {
 }
 
 // writeRoot is the commit point: everything else is durable before a root names it.
-func (f *File) writeRoot() (err error) {
-	next := root{Commit: f.nextCommit(), Stamp: rand.Uint64()}
-	b := extentBuffers.get()
-	defer extentBuffers.put(b)
-	b.bytes = f.appendManifest(b.bytes[:0], next.Stamp)
-	next.ManifestSize = int64(len(b.bytes))
-	if next.ManifestOffset, err = f.writeTo(f.device, stepManifest, padded(b.bytes), run{}); err != nil {
+func (f *File) writeRoot() error {
+	next, err := f.writeManifest()
+	if err != nil {
 		return err
 	}
 	f.syncing.Lock()
@@ -276,9 +286,7 @@ func (f *File) writeRoot() (err error) {
 	if err := writeRoots(f.device, next, 1, stepRoot, stepRootSync); err != nil {
 		return err
 	}
-	if f.durable > 0 {
-		f.space.retired = append(f.space.retired, retiredRun{f.root.manifestRun(), f.durable, next.Commit})
-	}
+	f.replaceManifests(next)
 	f.root, f.durable = next, next.Commit
 	return nil
 }
@@ -307,10 +315,16 @@ func (f *File) truncate() error {
 	return f.device.Truncate(stepTruncate, f.length)
 }
 
+func (f *File) leafBytes() int64 { return measure(extentsOf(f.pool(leafHeap))).live }
+
 // snapshot pins the last commit, after which nothing may have changed.
 func (f *File) snapshot() *Snapshot {
+	f.leavesFit = f.leafBytes() < f.source().cache.limit/2
 	s := &Snapshot{contents: f.contents, file: f, root: f.root}
-	s.usage = Usage{File: f.fileLength(), Live: rootsSize + f.root.ManifestSize, Pinned: f.space.retiredBy(0, f.root.Commit-1)}
+	s.usage = Usage{
+		File: f.fileLength(), Live: rootsSize + max(f.root.Manifest.Size, f.root.Base.Size),
+		Pinned: f.space.retiredBy(0, f.root.Commit-1), Written: f.writtenSoFar(),
+	}
 	for i := range s.heaps {
 		s.heaps[i] = f.heaps[i].clone()
 		for _, e := range s.heaps[i].extents {

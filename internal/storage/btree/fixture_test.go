@@ -39,6 +39,9 @@ type fixture struct {
 	last   *Snapshot
 	model  model
 	lastID ID
+	// The file keeps the oldest format for so many commits. If sorts is set, it is written as under a heavy load.
+	oldCommits uint64
+	sorts      bool
 
 	// The next commit.
 	records map[ID][]byte
@@ -117,9 +120,20 @@ func (f *fixture) churn(changes, keys int) {
 // batch returns the prepared changes, and applies them to the model.
 func (f *fixture) batch() *Batch {
 	f.model.label[0]++
+	if f.model.label[0] > f.oldCommits {
+		f.file.Upgrade()
+	}
+	if f.sorts {
+		f.file.leastSorted = 0
+		f.file.SetLeeway(1) // which allows short manifests
+	}
 	b := &Batch{Label: f.model.label}
 	for _, id := range slices.SortedFunc(maps.Keys(f.records), ID.Compare) {
-		b.Records = append(b.Records, Record{id, f.records[id]})
+		r := Record{ID: id, Data: f.records[id]}
+		if f.sorts && len(r.Data)%2 == 0 { // with no draw, so that a seed writes the same in each format
+			r.Replaces = id.Major
+		}
+		b.Records = append(b.Records, r)
 		if f.model.records[id] = f.records[id]; f.records[id] == nil {
 			delete(f.model.records, id)
 		}
@@ -333,6 +347,14 @@ func (m model) compareRange(s *Snapshot, tree int, keys []string, from, to []byt
 	}
 	if !slices.EqualFunc(got, want, bytes.Equal) {
 		return wrong("the scan of [%.20q, %.20q) has %d entries, and should have %d", from, to, len(got)/2, len(want)/2)
+	}
+	var weighted Totals
+	err = errors.Join(err, s.ScanWeighted(tree, from, to, func(_, _ []byte, weight uint32) bool {
+		weighted.Add(weight, 1)
+		return true
+	}))
+	if err == nil && weighted != wantTotals {
+		return wrong("the weighted entries of [%.20q, %.20q) come to %v, not %v", from, to, weighted, wantTotals)
 	}
 	totals, totalsErr := s.Totals(tree, from, to)
 	if totalsErr == nil && totals != wantTotals {

@@ -40,12 +40,12 @@ func FuzzManifest(fuzz *testing.F) {
 		f.commit()
 	}
 	r := f.last.root
-	fuzz.Add(f.device.data[r.ManifestOffset+8 : r.ManifestOffset+r.ManifestSize-checksumSize])
+	fuzz.Add(f.device.data[r.Manifest.Offset+8 : r.Manifest.Offset+r.Manifest.Size-checksumSize])
 	fuzz.Fuzz(func(t *testing.T, body []byte) {
-		manifest := append(order.AppendUint64(nil, r.Stamp), body...)
+		manifest := append(order.AppendUint64(nil, r.Manifest.Stamp), body...)
 		manifest = order.AppendUint32(manifest, checksum(manifest))
 		device, r := deviceWith(f.device.data), r
-		r.ManifestOffset, r.ManifestSize = int64(len(device.data)), int64(len(manifest))
+		r.Manifest.Offset, r.Manifest.Size = int64(len(device.data)), int64(len(manifest))
 		device.data = append(device.data, padded(manifest)...)
 		copy(device.data, bytes.Repeat(r.encode(), rootCopies))
 		readAll(t, device)
@@ -60,7 +60,8 @@ func FuzzPages(fuzz *testing.F) {
 		return l.all().appendPage(nil)
 	}
 	leaf := encode(key(0, 3), []byte{2, 'v'})
-	fuzz.Add(leaf, encode(key(0, 3), child{page: pageRef{1, ID{Major: 1}.sum(leaf)}}.append(nil)), encode(key(0, 4), []byte{0, 1}))
+	parent := child{page: pageRef{1, ID{Major: 1}.sum(leaf)}}
+	fuzz.Add(leaf, encode(key(0, 3), parent.append(nil)), encode(key(0, 4), []byte{0, 1}))
 	fuzz.Fuzz(func(t *testing.T, leaf, branch, buffered []byte) {
 		f := newFixture(t, 1)
 		u := newUpdater(f.file, f.device)
@@ -71,7 +72,9 @@ func FuzzPages(fuzz *testing.F) {
 			return pageRef{id.Major, id.sum(data)}
 		}
 		write(leafHeap, leaf)
-		u.trees[0] = tree{groupHeight, child{page: write(branchHeap, branch), buffer: write(branchHeap, buffered)}}
+		top := child{page: write(branchHeap, branch), depth: 1}
+		top.buffers[0].pageRef = write(branchHeap, buffered)
+		u.trees[0] = tree{groupHeight, top}
 		f.must(u.finish())
 		f.commit()
 		readAll(t, f.device)
@@ -88,14 +91,14 @@ func FuzzTable(fuzz *testing.F) {
 	fuzz.Add(f.device.data[e.Offset:][:e.live()])
 	fuzz.Fuzz(func(t *testing.T, raw []byte) {
 		raw = padded(append(bytes.Clone(raw), make([]byte, tableHeaderSize)...))
-		image := root{IsImage: true, ManifestOffset: int64(rootsSize + len(raw))}
+		image := root{Version: NewestFormat, IsImage: true, Manifest: manifestRef{Offset: int64(rootsSize + len(raw))}}
 		device := &memoryDevice{data: append(bytes.Repeat(image.encode(), rootCopies), raw...)}
-		if err := NewArrival(device).Check(image.ManifestOffset); err != nil && !errors.Is(err, vfs.ErrDamaged) {
+		if err := NewArrival(device).Check(image.Manifest.Offset); err != nil && !errors.Is(err, vfs.ErrDamaged) {
 			t.Fatal(err)
 		}
 		if header := table(raw[:min(table(raw).size(), len(raw))]); header.wellFormed() && header.size()+header.dataSize() <= len(raw) {
 			f := newFixture(t, 1)
-			offset, err := f.file.writeTo(f.device, stepExtent, raw, run{})
+			offset, err := f.file.writeTo(f.device, NewRecords, raw, run{})
 			f.must(err)
 			f.file.heaps[recordHeap].replace(0, 0, []*extent{{descriptor: describe(header, offset)}})
 			f.commit()

@@ -3,153 +3,250 @@ package btree
 import (
 	"bytes"
 	"encoding/binary"
-
-	"github.com/swapline/swapline/internal/memory"
+	"math"
 )
 
-// changeGroup puts changes into a group's buffer, and reports that the group
-// stays. Or it empties the buffer, and adds what was there to the changes, which
-// the caller then applies to the leaves.
-//
-// A buffer is written again whenever it changes. It is emptied once that has
-// cost as many bytes as rewriting the leaves that it concerns. For evenly spread
-// changes that is the best moment, whatever their rate. Changes that lie close
-// together go straight to their leaves. A deletion counts as half a leaf, since
-// what it hides takes room, and time in every scan.
+// A change to a key costs a few dozen bytes, and rewriting its leaf costs thousands. So a group's changes gather in
+// buffers first. But a buffer too is written whole, and a single one would be written again by nearly every commit.
+// So there is a stack of them. A commit's changes go on top, and each buffer is merged into the one below once it
+// has cost a few times as much as rewriting that one would. The last is merged into the leaves in the same way.
+// See journal/decisions/storage/stacked-buffers.md.
+
+// A group is a branch above leaves, with its buffers, while it is being changed.
+type group struct {
+	*child
+	branch page
+	pages  [mostBuffers]page
+}
+
+// changeGroup puts changes into a group's buffers, and reports that the group stays. Or it empties
+// the buffers, and adds what was there to the changes, which the caller then applies to the leaves.
 func (u *updater) changeGroup(c *child, changes *span, forced bool) (stays bool, err error) {
-	branch, err := u.branch(c.page)
-	if err != nil {
+	g := group{child: c}
+	if err := u.load(&g); err != nil {
 		return false, err
 	}
-	old, err := u.buffered(c.buffer)
-	if err != nil {
+	if err := u.weigh(&g, *changes); err != nil {
 		return false, err
 	}
-	memory.PrefetchBytes(old.body) // it is searched all over, and then copied
-	if err := u.killPage(groupHeight, c.buffer); err != nil {
+	size, extra := changes.pageSize(), u.deletionCost(*changes)
+	kept := 0
+	if !forced && !u.unbuffered {
+		kept = u.buffersToKeep(&g, size, extra)
+	}
+	spent := g.spentFrom(kept)
+	if err := u.mergeDown(&g, kept); err != nil {
 		return false, err
 	}
-	spent := c.spent + len(old.offsets) + len(old.body) + changes.pageSize()
-	for i := changes.first; i < changes.end; i++ {
-		if decodeCell(changes.value(i)).value == nil {
-			spent += pageSizeAt(0) / 2
-		}
-	}
-	if forced || u.unbuffered || spent >= leavesTouched(&branch, &old, *changes)*c.leafCost() {
-		*changes = u.unbuffer(&old, *changes)
+	merged := u.merged.all()
+	cost := merged.pageSize() + extra
+	if forced || u.unbuffered || kept == 0 && u.leavesAreDue(&g, size, spent+cost) {
+		*changes = u.unbuffer()
 		return false, nil
 	}
-	if err := u.buffer(c, &branch, &old, *changes); err != nil {
-		return false, err
+	g.buffers[kept], g.depth = bufferRef{spent: spent}, kept+1
+	for i := range g.stack() {
+		g.buffers[i].spent += cost
 	}
-	c.spent = spent
-	c.buffer, err = u.writePage(bufferBlock, u.merged.all())
+	g.buffers[kept].pageRef, err = u.writePage(bufferBlock, merged)
 	return true, err
 }
 
-// leafCost is what a group takes rewriting a leaf to cost: between a quarter and seven quarters of the truth.
-// Groups that were written together would otherwise all empty their buffers in one commit, which would rewrite the whole tree.
-func (c *child) leafCost() int {
-	const steps = 1 << 10
-	drawn := int(cacheKey{block: c.page.serial}.hash() % steps)
-	return pageSizeAt(0)/4 + pageSizeAt(0)*3/2*drawn/steps
+func (u *updater) load(g *group) (err error) {
+	g.branch, err = u.branch(g.page)
+	for i := 0; i < g.depth && err == nil; i++ {
+		g.pages[i], err = u.buffered(g.buffers[i].pageRef)
+	}
+	return err
 }
 
-// leavesTouched returns how many of a group's leaves have an entry in the buffer or a change.
-func leavesTouched(branch, buffered *page, changes span) (touched int) {
+// tallestStack returns how many buffers a group may have.
+func (u *updater) tallestStack() int {
+	if u.format == OldestFormat {
+		return 1
+	}
+	return mostBuffers
+}
+
+// deletionCost makes each deletion count as half a leaf, since what it hides takes room, and time in every scan.
+func (u *updater) deletionCost(changes span) (cost int) {
+	for i := changes.first; i < changes.end; i++ {
+		if decodeCell(changes.value(i)).value == nil {
+			cost += u.tallestStack() * pageSizeAt(0) / 2
+		}
+	}
+	return cost
+}
+
+// spentFrom returns what has been spent at a place in the stack and above.
+func (g *group) spentFrom(place int) int {
+	if place < g.depth {
+		return g.buffers[place].spent
+	}
+	return 0
+}
+
+// sizeFrom returns the bytes of the buffers at a place in the stack and above.
+func (g *group) sizeFrom(place int) (size int) {
+	for i := place; i < g.depth; i++ {
+		size += g.pages[i].size()
+	}
+	return size
+}
+
+// buffersToKeep returns how many stay below the one that takes changes of a size. Each of the places
+// above a buffer costs about as much as rewriting that one does, if it is rewritten at the best moment.
+func (u *updater) buffersToKeep(g *group, size, extra int) int {
+	if u.crowded(g.sizeFrom(0)+size, size, g.page.spread(g.branch.count*pageSizeAt(0))) {
+		return 0
+	}
+	kept := min(g.depth, u.tallestStack()-1)
+	for ; kept > 0; kept-- {
+		above := g.spentFrom(kept) + g.sizeFrom(kept) + size + extra
+		rewriting := g.buffers[kept-1].spread(g.pages[kept-1].size())
+		if above < (u.tallestStack()-kept)*rewriting {
+			break
+		}
+	}
+	return kept
+}
+
+// leavesAreDue reports whether u.merged, which has changes of a size and all of the group's buffers,
+// should go to the leaves. Only those that it concerns count, so changes that lie close together go soon.
+func (u *updater) leavesAreDue(g *group, size, spent int) bool {
+	rewriting := g.page.spread(leavesTouched(&g.branch, u.merged.all()) * pageSizeAt(0))
+	return spent >= u.tallestStack()*rewriting || u.crowded(u.merged.all().pageSize(), size, rewriting)
+}
+
+// crowded reports whether buffers take too much room beside their leaves. Every lookup passes through
+// them, so they must fit in the cache. But they may always hold what a single one would, at commits of this size.
+func (u *updater) crowded(buffered, size, leaves int) bool {
+	return float64(buffered) >= max(u.bufferShare*float64(leaves), math.Sqrt(2*float64(size)*float64(leaves)))
+}
+
+// bufferShare returns how large a group's buffers may grow, for each byte of its leaves.
+// On average they are 0.6 times that, so they take at most two fifths of the cache.
+func (f *File) bufferShare() float64 {
+	const most, cacheShare = 0.5, 2.0 / 3
+	return min(most, cacheShare*float64(f.source().cache.limit)/float64(f.leafBytes()+1))
+}
+
+// spread returns between a quarter and seven quarters of a cost, by a draw that is fixed for a page. Groups that were
+// written together would otherwise all empty their buffers in one commit, which would rewrite the whole tree.
+func (r pageRef) spread(cost int) int {
+	const steps = 1 << 10
+	drawn := int(cacheKey{block: r.serial}.hash() % steps)
+	return cost/4 + cost*3/2*drawn/steps
+}
+
+// leavesTouched returns how many of a group's leaves have one of the entries.
+func leavesTouched(branch *page, entries span) (touched int) {
 	key := bytes.Clone(branch.prefix)
-	for i, before := 1, 0; i <= branch.count; i++ {
-		end, next := buffered.count, []byte(nil)
+	for i := 1; i <= branch.count; i++ {
+		var next []byte
 		if i < branch.count {
 			suffix, _ := branch.cut(i)
 			key = append(key[:len(branch.prefix)], suffix...)
 			next = key
-			end, _ = buffered.search(next)
 		}
-		if own := changes.takeBefore(next); !own.empty() || end > before {
+		if own := entries.takeBefore(next); !own.empty() {
 			touched++
 		}
-		before = end
 	}
 	return touched
 }
 
-// buffer makes the entries of a group's next buffer, in u.merged, and keeps the group's totals right.
+// weigh makes the entries of a buffer on top of all the group's, in u.merged, and keeps the group's totals right.
 // The changes are a span of u.changes.
-func (u *updater) buffer(c *child, branch, old *page, changes span) (err error) {
+func (u *updater) weigh(g *group, changes span) (err error) {
 	u.merged.reset()
 	var head [binary.MaxVarintLen32]byte
-	var leaf page
-	var cached *block
-	copied, leafPlace, weighed := 0, -1, weighsAnything(branch)
+	below, weighsAnything := weigher{updater: u, group: g, place: -1}, g.totals.Count > 0
 	for i := changes.first; i < changes.end; i++ {
-		key := changes.key(i)
-		place, found := old.search(key)
-		u.merged.addPage(old, copied, place)
-		var hidden, replaced uint32
-		if copied = place; found {
-			var encoded []byte
-			hidden, encoded = splitBuffered(old.value(place))
-			replaced, copied = decodeCell(encoded).weight, place+1
-		} else if given := &u.given[i]; given.Known {
-			hidden, replaced = given.Replaced, given.Replaced
-		} else if at := branch.route(key); at >= 0 && weighed {
-			if at != leafPlace {
-				if leaf, cached, err = u.peekLeaf(decodeChild(branch.value(at)).page); err != nil {
-					return err
-				}
-				leafPlace = at
-			}
-			hidden = weightOf(key, &leaf, cached)
-			replaced = hidden
+		var hidden uint32
+		if given := &u.given[i]; given.Known {
+			hidden = given.Replaced
+		} else if weighsAnything {
+			hidden, err = below.weight(hashed(changes.key(i)))
 		}
-		c.totals.Add(replaced, -1)
-		c.totals.Add(decodeCell(changes.value(i)).weight, 1)
-		u.merged.add(nil, key, binary.AppendUvarint(head[:0], uint64(hidden)), changes.value(i))
+		if err != nil {
+			return err
+		}
+		g.totals.Add(hidden, -1)
+		g.totals.Add(decodeCell(changes.value(i)).weight, 1)
+		u.merged.add(nil, changes.key(i), binary.AppendUvarint(head[:0], uint64(hidden)), changes.value(i))
 	}
-	u.merged.addPage(old, copied, old.count)
 	return nil
 }
 
-// weightOf returns the weight of a key in what peekLeaf returned, or zero.
-func weightOf(key []byte, leaf *page, cached *block) uint32 {
-	if cached == nil {
-		return cellIf(leaf.find(key)).weight
-	}
-	cached.prefetchSearch(key)
-	return cellIf(cached.find(key)).weight
+// A weigher looks up the weights of a group's keys. It keeps the last leaf, as the next key may be there too.
+type weigher struct {
+	updater *updater
+	group   *group
+	place   int
+	leaf    page
+	cached  *block
 }
 
-// weighsAnything reports whether any entry in a group's leaves has a weight.
-func weighsAnything(branch *page) bool {
-	for i := range branch.count {
-		if decodeChild(branch.value(i)).totals.Count > 0 {
-			return true
+func (w *weigher) weight(key hashedKey) (uint32, error) {
+	found, buffered, err := w.updater.findBuffered(w.group.child, key)
+	place := w.group.branch.route(key.bytes)
+	if buffered || err != nil || place < 0 {
+		return found.weight, err
+	}
+	if place != w.place {
+		w.place = place
+		w.leaf, w.cached, err = w.updater.peekLeaf(decodeChild(w.group.branch.value(place)).page)
+	}
+	if w.cached == nil {
+		return cellIf(w.leaf.find(key.bytes)).weight, err
+	}
+	w.cached.prefetchSearch(key)
+	return cellIf(w.cached.find(key)).weight, nil
+}
+
+// mergeDown takes all but so many buffers off the stack, and adds their entries to u.merged.
+func (u *updater) mergeDown(g *group, kept int) error {
+	for ; g.depth > kept; g.depth-- {
+		u.spare.reset()
+		mergeBuffer(&g.pages[g.depth-1], &u.merged, &u.spare)
+		u.merged, u.spare = u.spare, u.merged
+		if err := u.killPage(groupHeight, g.buffers[g.depth-1].pageRef); err != nil {
+			return err
 		}
 	}
-	return false
+	return nil
 }
 
-// unbuffer returns a buffer's entries and the newer changes, as one list of changes.
-func (u *updater) unbuffer(old *page, changes span) span {
-	u.pushed.reset()
+// mergeBuffer adds to out the entries of a buffer and of the one just above it.
+// Where both have a key, the newer cell now hides what the older one hid.
+func mergeBuffer(older *page, newer, out *list) {
 	copied := 0
-	copyUpTo := func(end int) {
-		for ; copied < end; copied++ {
-			suffix, value := old.entry(copied)
-			_, encoded := splitBuffered(value)
-			u.pushed.add(old.prefix, suffix, nil, encoded)
+	for i := range newer.len() {
+		place, found := older.searchOn(copied, newer.key(i))
+		out.addPage(older, copied, place)
+		copied = place
+		if !found {
+			out.add(nil, newer.key(i), nil, newer.value(i))
+			continue
 		}
+		var head [binary.MaxVarintLen32]byte
+		hidden, _ := splitBuffered(older.value(place))
+		_, encoded := splitBuffered(newer.value(i))
+		out.add(nil, newer.key(i), binary.AppendUvarint(head[:0], uint64(hidden)), encoded)
+		copied++
 	}
-	for i := changes.first; i < changes.end; i++ {
-		place, found := old.search(changes.key(i))
-		if copyUpTo(place); found {
-			copied++
-		}
-		u.pushed.add(nil, changes.key(i), nil, changes.value(i))
+	out.addPage(older, copied, older.count)
+}
+
+// unbuffer returns the entries of u.merged as changes to leaves.
+func (u *updater) unbuffer() span {
+	u.spare.reset()
+	for i := range u.merged.len() {
+		_, encoded := splitBuffered(u.merged.value(i))
+		u.spare.add(nil, u.merged.key(i), nil, encoded)
 	}
-	copyUpTo(old.count)
-	return u.pushed.all()
+	return u.spare.all()
 }
 
 // A drain empties every buffer once, some in each commit, so that the leaves
@@ -171,7 +268,7 @@ func (d *drain) claims(c child, height int, end []byte) bool {
 	if height > groupHeight {
 		return true
 	}
-	if c.buffer.serial == 0 {
+	if c.depth == 0 {
 		return false
 	}
 	if end != nil { // after the last group, what is left of the step says that the tree is done

@@ -2,17 +2,41 @@ package btree
 
 import (
 	"io"
+	"iter"
 	"slices"
 )
 
-// A file has three heaps. Their records live for very different times, and an
+// A file has four heaps. Their records live for very different times, and an
 // extent is cheapest to free when all of its records die together.
 const (
 	branchHeap = iota // branches and their buffers, most of which the next commit replaces
 	leafHeap
 	recordHeap // the caller's records
+	briefHeap  // those of them that are expected to die soon; see brief.go
 	heapCount
 )
+
+// A pool is heaps that share their IDs, and their allowance of garbage. It has the number of its first heap.
+const poolCount = recordHeap + 1
+
+func (c *contents) pool(number int) []heap {
+	if number == recordHeap {
+		return c.heaps[recordHeap:]
+	}
+	return c.heaps[number : number+1]
+}
+
+func extentsOf(pool []heap) iter.Seq[*extent] {
+	return func(yield func(*extent) bool) {
+		for _, h := range pool {
+			for _, e := range h.extents {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // A source is where the heaps of one file read from.
 type source struct {
@@ -82,41 +106,52 @@ func (h *heap) guess(place int, id ID) int {
 	return int(max(min(before+int64(id.Minor)-int64(first.Minor), count), 0))
 }
 
-// find returns where a live record is. The table is nil if there is no such record.
-func (h *heap) find(id ID) (place int, t table, c tableCursor, err error) {
-	if place = h.holder(id); place < 0 {
-		return 0, nil, c, nil
+// density returns about how likely a revision is to have a live record in the extent at a place, which holds an ID.
+func (h *heap) density(place int, id ID) float32 {
+	if place < 0 {
+		return 0
 	}
-	e := h.extents[place]
-	if t, err = h.table(e); err != nil {
-		return 0, nil, c, err
+	if place+1 < len(h.firsts) {
+		id = h.firsts[place+1]
 	}
-	c, ok := t.seek(id, h.guess(place, id))
-	if !ok || c.id != id || e.dead.has(c.index) {
-		return 0, nil, c, nil
-	}
-	return place, t, c, nil
+	return float32(h.extents[place].LiveCount) / float32(id.Major-h.firsts[place].Major+1)
 }
 
-// scan visits the live records from an ID on, until visit returns false.
-func (h *heap) scan(from ID, visit func(ID, []byte) bool) error {
-	b := smallBuffers.get()
-	w := Window{buffer: *b}
-	defer func() { *b = w.buffer; smallBuffers.put(b) }()
-	for place := max(h.holder(from), 0); place < len(h.extents); place++ {
-		e := h.extents[place]
+// A spot is where a record is in a pool.
+type spot struct {
+	heap, place int   // in the pool, and in that heap
+	table       table // nil if there is no record
+	tableCursor
+}
+
+// find looks for a live record in a pool's heaps, the likelier one first.
+func (s *spot) find(pool []heap, id ID) error {
+	var places [heapCount - recordHeap]int
+	for i := range pool {
+		places[i] = pool[i].holder(id)
+	}
+	first := 0
+	if len(pool) > 1 && places[1] >= 0 && pool[1].density(places[1], id) > pool[0].density(places[0], id) {
+		first = 1
+	}
+	s.table = nil
+	for i := range pool {
+		s.heap = first ^ i
+		s.place = places[s.heap]
+		if s.place < 0 {
+			continue
+		}
+		h := &pool[s.heap]
+		e := h.extents[s.place]
 		t, err := h.table(e)
 		if err != nil {
 			return err
 		}
-		for c, ok := t.seek(from, h.guess(place, from)); ok; ok = c.next() {
-			if e.dead.has(c.index) {
-				continue
-			}
-			r, err := w.open(h.device, e, t, c.slot, max(2*(w.end-w.start), firstScanRead))
-			if err != nil || !visit(r.id, r.data) {
-				return err
-			}
+		var ok bool
+		s.tableCursor, ok = t.seek(id, h.guess(s.place, id))
+		if ok && s.id == id && !e.dead.has(s.index) {
+			s.table = t
+			break
 		}
 	}
 	return nil
@@ -124,19 +159,21 @@ func (h *heap) scan(from ID, visit func(ID, []byte) bool) error {
 
 // kill marks a record dead, if it is there, and returns the bytes that died. The
 // commit that is being prepared gets its own copy of the extent.
-func (h *heap) kill(id ID, commit uint64) (int, error) {
-	place, t, s, err := h.find(id)
-	if t == nil {
+func kill(pool []heap, id ID, commit uint64) (int, error) {
+	var s spot
+	if err := s.find(pool, id); s.table == nil {
 		return 0, err
 	}
-	e := h.extents[place]
+	h := &pool[s.heap]
+	e := h.extents[s.place]
 	if e.marked != commit || e.dead == nil {
 		own := *e
 		own.marked, own.dead = commit, make(bitmap, bitmapSize(e.Count))
 		copy(own.dead, e.dead)
-		e, h.extents[place] = &own, &own
+		e, h.extents[s.place] = &own, &own
 	}
 	e.dead.set(s.index)
+	e.listed = 0
 	e.LiveSize, e.LiveCount, e.deaths = e.LiveSize-uint32(s.size), e.LiveCount-1, e.deaths+float64(s.size)
 	return s.size, nil
 }

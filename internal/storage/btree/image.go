@@ -23,15 +23,15 @@ type Image struct {
 }
 
 // ImageSize returns the length of the snapshot's image.
-func (s *Snapshot) ImageSize() int64 { return s.imageRoot().manifestRun().end() }
+func (s *Snapshot) ImageSize() int64 { return s.imageRoot().Manifest.run().end() }
 
 func (s *Snapshot) imageRoot() root {
-	r := root{IsImage: true, Commit: s.root.Commit, Stamp: s.root.Stamp, ManifestOffset: rootsSize}
-	r.ManifestSize = int64(manifestHeaderSize + checksumSize)
+	r := root{Version: s.format, IsImage: true, Commit: s.root.Commit}
+	r.Manifest = manifestRef{Stamp: s.root.Manifest.Stamp, Offset: rootsSize, Size: s.format.emptyManifestSize()}
 	for _, h := range s.heaps {
 		for _, e := range h.extents {
-			r.ManifestOffset += e.liveBlocks()
-			r.ManifestSize += descriptorSize
+			r.Manifest.Offset += e.liveBlocks()
+			r.Manifest.Size += descriptorSize
 		}
 	}
 	return r
@@ -68,8 +68,8 @@ func (im *Image) advance() (piece []byte, err error) {
 	case im.heap < heapCount:
 		im.repacked, im.place = heaps[im.heap].extents[im.place], im.place+1
 		return im.repack(im.repacked)
-	case im.offset == im.root.ManifestOffset:
-		piece = padded(im.copy.appendManifest(nil, im.root.Stamp))
+	case im.offset == im.root.Manifest.Offset:
+		piece = padded(im.copy.appendManifest(nil, im.root.Manifest.Stamp, false))
 	default:
 		return nil, io.EOF
 	}

@@ -65,7 +65,10 @@ func (f *File) syncMerge(device Device) error {
 }
 
 func (p *mergePart) copyLive(f *File, device Device, between func() error) (err error) {
-	a := appender{file: f, device: device, step: stepClean}
+	a := appender{file: f, device: device, part: MovedRecords}
+	if p.heap < recordHeap {
+		a.part = MovedPages
+	}
 	b := extentBuffers.get()
 	defer extentBuffers.put(b)
 	for _, e := range p.sources {
@@ -114,13 +117,13 @@ func (p *mergePart) adopt(f *File) error {
 	for _, e := range h.extents[first:end] {
 		f.retire(e)
 	}
-	before := measure(p.sources)
+	before := measure(slices.Values(p.sources))
 	for _, e := range p.written {
 		e.deaths = before.deaths * float64(e.live()) / float64(before.live+before.garbage)
 	}
 	h.replace(first, end, p.written)
 	for _, id := range late {
-		if _, err := h.kill(id, f.nextCommit()); err != nil {
+		if _, err := kill(f.heaps[p.heap:][:1], id, f.nextCommit()); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -12,12 +13,17 @@ import (
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds the random tests try")
 
+// eachSeed runs a test with each seed in the oldest format, and again with an upgrade at the start or on the way.
 func eachSeed(t *testing.T, test func(*fixture)) {
 	for seed := range *seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			test(newFixture(t, seed))
-		})
+		for _, oldCommits := range []uint64{math.MaxUint64, seed % 3 * 4} {
+			t.Run(fmt.Sprintf("%d/upgraded=%t", seed, oldCommits != math.MaxUint64), func(t *testing.T) {
+				t.Parallel()
+				f := newFixture(t, seed)
+				f.oldCommits, f.sorts = oldCommits, true
+				test(f)
+			})
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // A tree's leaves are at height 0. A branch at height 1 and its leaves are a
 // group. Scattered changes would rewrite a leaf each, so they gather in the
-// group's buffer, which readers look in first, until the leaves are worth rewriting.
+// group's buffers, which readers look in first, until the leaves are worth rewriting.
 type tree struct {
 	height int
 	top    child // zero for an empty tree
@@ -40,36 +40,58 @@ type pageRef struct {
 // all of the child's keys, and above those of the child before.
 type child struct {
 	page   pageRef
-	totals Totals // with the buffer's changes
-	// A group may have a buffer. Its earlier versions together took spent bytes to write.
-	buffer pageRef
-	spent  int
+	totals Totals // with the buffers' changes
+	// A group has a stack of so many buffers, the oldest first. A buffer's entries hide all those below it.
+	depth   int
+	buffers [mostBuffers]bufferRef
 }
 
-const maxChildSize = 5*binary.MaxVarintLen64 + 2*checksumSize
+// mostBuffers bounds the places that a lookup has to try.
+const mostBuffers = 4
 
-func (c child) append(b []byte) []byte {
+// A bufferRef names a buffer. Since the page below it was written, it has
+// cost spent bytes, together with its earlier versions and the buffers above.
+type bufferRef struct {
+	pageRef
+	spent int
+}
+
+func (c *child) stack() []bufferRef { return c.buffers[:c.depth] }
+
+const (
+	maxBufferRefSize = 2*binary.MaxVarintLen64 + checksumSize
+	// maxTopSize is the room for a tree's top child in the manifest. It holds one buffer.
+	maxTopSize   = 3*binary.MaxVarintLen64 + checksumSize + maxBufferRefSize
+	maxChildSize = maxTopSize + (mostBuffers-1)*maxBufferRefSize
+)
+
+func (c *child) append(b []byte) []byte {
 	b = order.AppendUint32(binary.AppendUvarint(b, c.page.serial), c.page.sum)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(c.totals.Count)), uint64(c.totals.Weight))
-	if c.buffer.serial != 0 {
-		b = order.AppendUint32(binary.AppendUvarint(b, c.buffer.serial), c.buffer.sum)
-		b = binary.AppendUvarint(b, uint64(c.spent))
+	for _, ref := range c.stack() {
+		b = order.AppendUint32(binary.AppendUvarint(b, ref.serial), ref.sum)
+		b = binary.AppendUvarint(b, uint64(ref.spent))
 	}
 	return b
 }
 
 func decodeChild(d decoder) (c child) {
+	c.decode(d)
+	return c
+}
+
+// decode leaves what it does not need of the buffers as it was.
+func (c *child) decode(d decoder) {
 	c.page = pageRef{d.uint(), d.checksum()}
 	c.totals = Totals{int64(d.uint()), int64(d.uint())}
-	if len(d) > 0 {
-		c.buffer, c.spent = pageRef{d.uint(), d.checksum()}, int(d.uint())
+	for c.depth = 0; c.depth < mostBuffers && len(d) > 0 && d[0] != 0; c.depth++ { // the manifest pads with zeros
+		c.buffers[c.depth] = bufferRef{pageRef{d.uint(), d.checksum()}, int(d.uint())}
 	}
-	return c
 }
 
 // A cell is the value of an entry in a leaf: a weight, and the caller's value.
 // A buffer's entry may also be a deletion, and begins with the weight that its
-// key has in the leaves, so that totals can be had without reading them.
+// key has below that buffer, so that totals can be had without reading further.
 type cell struct {
 	value  []byte // nil for a deletion
 	weight uint32
@@ -126,7 +148,7 @@ func (c *contents) readPage(height int, ref pageRef, b *buffer) ([]byte, error) 
 }
 
 func (c *contents) readPageThrough(w *Window, height int, ref pageRef) ([]byte, error) {
-	r, err := w.read(&c.heaps[heapAt(height)], ID{Major: ref.serial})
+	r, err := w.read(c.pool(heapAt(height)), ID{Major: ref.serial})
 	if err == nil && (r.data == nil || r.sum != ref.sum) {
 		err = damaged("page %d is missing, or is not the one that its parent names", ref.serial)
 	}
@@ -163,8 +185,8 @@ func (c *contents) buffered(ref pageRef) (page, error) {
 	return b.page(), err
 }
 
-// cacheOneLeafIn is how often a leaf that was read goes into the cache. A busy
-// one gets there soon, and evenly spread reads make little garbage.
+// cacheOneLeafIn is how often a leaf that was read goes into a cache that is too small for
+// all of them. A busy one gets there soon, and evenly spread reads make little garbage.
 const cacheOneLeafIn = 8
 
 // leaf returns a leaf, whose bytes may be those of the buffer.
@@ -174,23 +196,37 @@ func (c *contents) leaf(ref pageRef, b *buffer) (page, error) {
 		return cached.page(), nil
 	}
 	raw, err := c.readPage(0, ref, b)
-	if err == nil && rand.Uint32()%cacheOneLeafIn == 0 {
+	if err == nil && (c.leavesFit || rand.Uint32()%cacheOneLeafIn == 0) {
 		s.cache.put(s.pageKey(ref.serial), leafBlock, raw)
 	}
 	return parsePage(raw), err
 }
 
 // findInLeaf returns a key's cell, whose value is nil if it is absent.
-func (c *contents) findInLeaf(ref pageRef, key []byte) (cell, error) {
+func (c *contents) findInLeaf(ref pageRef, key hashedKey) (cell, error) {
 	s := c.source()
 	if cached := s.cache.get(s.pageKey(ref.serial)); cached != nil {
-		cached.prefetchSearch(key)
 		return cellIf(cached.find(key)), nil
 	}
 	b := smallBuffers.get()
 	defer smallBuffers.put(b)
 	leaf, err := c.leaf(ref, b)
-	found := cellIf(leaf.find(key))
+	found := cellIf(leaf.find(key.bytes))
 	found.value = bytes.Clone(found.value)
 	return found, err
+}
+
+// findBuffered returns a key's cell in the newest of a group's buffers that has one.
+func (c *contents) findBuffered(group *child, key hashedKey) (found cell, ok bool, err error) {
+	for i := group.depth - 1; i >= 0; i-- {
+		buffered, err := c.inner(group.buffers[i].pageRef, bufferBlock)
+		if err != nil {
+			return cell{}, false, err
+		}
+		if value, ok := buffered.find(key); ok {
+			_, encoded := splitBuffered(value)
+			return decodeCell(encoded), true, nil
+		}
+	}
+	return cell{}, false, nil
 }

@@ -28,7 +28,10 @@ func (s *Snapshot) LastRecord() ID { return s.lastRecord }
 // unless that is a whole extent of records, none of which comes after last.
 func (im *Image) Outline(b, piece []byte, last ID) []byte {
 	e := im.repacked
-	if e == nil || im.heap != recordHeap || int64(len(piece)) != e.liveBlocks() || len(piece) > maxOutlined || im.table.last.Compare(last) > 0 {
+	if e == nil || im.heap < recordHeap || int64(len(piece)) != e.liveBlocks() || len(piece) > maxOutlined {
+		return nil
+	}
+	if im.table.last.Compare(last) > 0 {
 		return nil
 	}
 	return append(order.AppendUint64(b, xxhash.Sum64(piece)), piece[:e.TableSize]...)
@@ -41,22 +44,25 @@ func (s *Snapshot) Fill(room, outline []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: the outline is malformed", ErrDiffers)
 	}
 	whole := append(slices.Grow(room[:0], wholeBlocks(len(t)+t.dataSize())), t...)
-	wanted := t.start()
-	more := wanted.next()
-	err := s.ScanRecords(wanted.id, func(id ID, data []byte) bool {
-		if sign := id.Compare(wanted.id); sign != 0 || len(data)+checksumSize != wanted.size || !more {
-			return sign < 0 // the donor has dropped that one
-		}
-		whole = order.AppendUint32(append(whole, data...), id.sum(data)^t.salt())
-		more = wanted.next()
-		return more
-	})
-	switch whole = padded(whole); {
-	case err != nil:
+	var records recordCursor
+	defer records.close()
+	if err := records.open(&s.contents, t.first()); err != nil {
 		return nil, err
-	case more:
-		return nil, fmt.Errorf("%w: record %d.%d is missing, or has another length", ErrDiffers, wanted.id.Major, wanted.id.Minor)
-	case xxhash.Sum64(whole) != order.Uint64(outline):
+	}
+	wanted := t.start()
+	for wanted.next() {
+		r, err := records.pick(wanted.id)
+		if err != nil {
+			return nil, err
+		}
+		if r.data == nil || len(r.data)+checksumSize != wanted.size {
+			return nil, fmt.Errorf("%w: record %d.%d is missing, or has another length",
+				ErrDiffers, wanted.id.Major, wanted.id.Minor)
+		}
+		whole = order.AppendUint32(append(whole, r.data...), r.sum^t.salt())
+	}
+	whole = padded(whole)
+	if xxhash.Sum64(whole) != order.Uint64(outline) {
 		return nil, fmt.Errorf("%w: those up to %d.%d have another digest", ErrDiffers, wanted.id.Major, wanted.id.Minor)
 	}
 	return whole, nil

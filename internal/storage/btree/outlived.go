@@ -7,6 +7,8 @@ import (
 
 // Outlived goes through the extents of a file that the rest of an image's outlines do not
 // need: the leaves, and then the records that have been filled in. It goes on from one snapshot to the next.
+// Brief records come last in an image, and the file's own stay.
+// Only those that the two files have put in different heaps may be needed again.
 type Outlived struct {
 	next   [heapCount]ID // the extents that start before this have been taken
 	needed ID            // the first record that a later outline may have
@@ -17,11 +19,7 @@ type Outlived struct {
 const largestFolio = 2 << 20
 
 // Pass takes each extent that Fill has made, in order.
-func (o *Outlived) Pass(filled []byte) {
-	first := table(filled).start()
-	first.next()
-	o.needed = first.id
-}
+func (o *Outlived) Pass(filled []byte) { o.needed = table(filled).first() }
 
 // Take passes the ranges of about limit more bytes to visit, or of all that there are, and returns how many.
 // A range reaches into its neighbours that were taken before.

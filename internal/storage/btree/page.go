@@ -33,6 +33,8 @@ func parsePage(raw []byte) page {
 	return p
 }
 
+func (p *page) size() int { return len(p.prefix) + len(p.offsets) + len(p.body) }
+
 func (p *page) offset(i int) int {
 	if p.wide {
 		return min(int(order.Uint32(p.offsets[4*i:])), len(p.body))
@@ -64,15 +66,41 @@ func (p *page) value(i int) []byte {
 }
 
 // search returns the place of the first entry at or after key.
-func (p *page) search(key []byte) (i int, found bool) {
-	shared := min(len(key), len(p.prefix))
-	if sign := bytes.Compare(key[:shared], p.prefix); sign < 0 {
-		return 0, false
-	} else if sign > 0 {
-		return p.count, false
+func (p *page) search(key []byte) (place int, found bool) {
+	suffix, shares := bytes.CutPrefix(key, p.prefix)
+	if !shares {
+		return p.outside(key), false
 	}
-	key = key[shared:]
-	for end := p.count; i < end; {
+	return p.bisect(0, p.count, suffix)
+}
+
+// searchOn is search for a key that comes after the entries before a place, and mostly not far after.
+func (p *page) searchOn(from int, key []byte) (place int, found bool) {
+	const near = 8
+	suffix, shares := bytes.CutPrefix(key, p.prefix)
+	if !shares {
+		return p.outside(key), false
+	}
+	for place = from; place < min(from+near, p.count); place++ {
+		own, _ := p.cut(place)
+		if sign := bytes.Compare(own, suffix); sign >= 0 {
+			return place, sign == 0
+		}
+	}
+	return p.bisect(place, p.count, suffix)
+}
+
+// outside returns the place of a key that lacks the page's prefix.
+func (p *page) outside(key []byte) int {
+	if bytes.Compare(key, p.prefix) < 0 {
+		return 0
+	}
+	return p.count
+}
+
+// bisect searches the entries from i to before end for a key without its prefix.
+func (p *page) bisect(i, end int, key []byte) (place int, found bool) {
+	for i < end {
 		middle := (i + end) / 2
 		suffix, _ := p.cut(middle)
 		if sign := bytes.Compare(suffix, key); sign == 0 {
@@ -84,6 +112,16 @@ func (p *page) search(key []byte) (i int, found bool) {
 		}
 	}
 	return i, false
+}
+
+// within returns the places of the entries in [from, to). A nil to means no end.
+func (p *page) within(from, to []byte) (first, end int) {
+	first, _ = p.search(from)
+	end = p.count
+	if to != nil {
+		end, _ = p.search(to)
+	}
+	return first, end
 }
 
 // find returns a key's value.

@@ -9,8 +9,15 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// Format is the version of the file that this package reads and writes.
-const Format = 3
+// A Format is a version of the file. A new file has the oldest, which earlier releases read, until [File.Upgrade].
+type Format uint32
+
+const (
+	// OldestFormat has one heap of records, and one buffer to a group.
+	OldestFormat Format = 3
+	// NewestFormat has a second heap for brief records, and stacks of buffers.
+	NewestFormat Format = 4
+)
 
 // ErrOtherFormat means that neither root has this engine's magic number. The
 // file is some other kind, or is badly damaged.
@@ -30,23 +37,27 @@ var rootMagic = [8]byte{'s', 'w', 'p', 'l', 'n', 'e', 'x', 't'}
 // A root names one commit.
 type root struct {
 	Magic   [8]byte
-	Version uint32
+	Version Format
 	// IsImage says that the extents lie back to back, up to the manifest.
-	IsImage bool
-	Commit  uint64
-	// Stamp is drawn at random, and repeated in the manifest.
-	Stamp                        uint64
-	ManifestOffset, ManifestSize int64
+	IsImage  bool
+	Commit   uint64
+	Manifest manifestRef
 	// Sealed is set by Seal.
 	Sealed bool
+	// Base is the last whole manifest, if the commit's own is short. Otherwise it is zero.
+	Base manifestRef
 }
 
-func (r root) manifestRun() run {
-	return run{r.ManifestOffset, int64(wholeBlocks(int(r.ManifestSize)))}
+// manifests returns the commit's own, and then any base.
+func (r root) manifests() []manifestRef {
+	if r.Base.Size == 0 {
+		return []manifestRef{r.Manifest}
+	}
+	return []manifestRef{r.Manifest, r.Base}
 }
 
 func (r root) encode() []byte {
-	r.Magic, r.Version = rootMagic, Format
+	r.Magic = rootMagic
 	block := make([]byte, blockSize)
 	_, _ = binary.Encode(block, order, r) // a block has room
 	order.PutUint32(block[rootSize-checksumSize:], checksum(block[:rootSize-checksumSize]))
@@ -67,8 +78,9 @@ func readRoot(device io.ReaderAt) (newest root, place int, err error) {
 		case r.Magic != rootMagic:
 		case checksum(raw[:rootSize-checksumSize]) != order.Uint32(raw[rootSize-checksumSize:]):
 			err = damaged("no root is intact")
-		case r.Version != Format:
-			return root{}, 0, fmt.Errorf("%w: the state file has format %d, and this build reads formats up to %d", vfs.ErrVersion, r.Version, Format)
+		case r.Version < OldestFormat || r.Version > NewestFormat:
+			return root{}, 0, fmt.Errorf("%w: the state file has format %d, and this build reads formats up to %d",
+				vfs.ErrVersion, r.Version, NewestFormat)
 		case place < 0 || r.Commit > newest.Commit:
 			newest, place = r, i
 		}

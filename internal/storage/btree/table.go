@@ -78,6 +78,13 @@ type tableCursor struct {
 
 func (t table) start() tableCursor { return t.restart(0) }
 
+// first returns the ID of the first record.
+func (t table) first() ID {
+	c := t.start()
+	c.next()
+	return c.id
+}
+
 func (t table) restart(i int) tableCursor {
 	point, entries := t[tableHeaderSize+i*restartSize:], t[tableHeaderSize+t.restarts()*restartSize:]
 	return tableCursor{

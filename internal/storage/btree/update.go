@@ -28,9 +28,10 @@ type Change struct {
 // An updater writes the new pages of one commit. It reads only pages of earlier commits.
 type updater struct {
 	*File
-	appenders  [recordHeap]appender
-	drain      *drain // nil unless this tree's buffers are being emptied
-	unbuffered bool   // see Batch.Unbuffered
+	appenders   [recordHeap]appender
+	drain       *drain // nil unless this tree's buffers are being emptied
+	unbuffered  bool   // see Batch.Unbuffered
+	bufferShare float64
 	// busyLeaves is how many more of the leaves that are being rewritten were in the cache than not.
 	// If there are more, the new ones take their place there.
 	busyLeaves int
@@ -38,10 +39,10 @@ type updater struct {
 	given []Change // what the list of changes was made from
 
 	// Memory that is used again.
-	levels                  []*level
-	changes, merged, pushed list
-	leaves                  Window // those of a group mostly lie side by side
-	encoded                 []byte
+	levels                 []*level
+	changes, merged, spare list
+	leaves                 Window // those of a group mostly lie side by side
+	encoded                []byte
 }
 
 // A level is the memory for the work at one height.
@@ -51,8 +52,10 @@ type level struct {
 }
 
 func newUpdater(f *File, device Device) *updater {
-	a := appender{file: f, device: device, step: stepExtent}
-	return &updater{File: f, appenders: [...]appender{a, a}, leaves: NewWindow(make([]byte, 16*pageSizeAt(0)))}
+	u := &updater{File: f, bufferShare: f.bufferShare(), leaves: NewWindow(make([]byte, 16*pageSizeAt(0)))}
+	u.appenders[branchHeap] = appender{file: f, device: device, part: NewBranches}
+	u.appenders[leafHeap] = appender{file: f, device: device, part: NewLeaves}
+	return u
 }
 
 func (u *updater) level(height int) *level {
@@ -75,7 +78,7 @@ func (u *updater) update(t *tree, changes []Change) error {
 	}
 	var tops list
 	height, err := u.rewriteTop(*t, &tops)
-	for ; err == nil && tops.len() > 1; height++ {
+	for ; err == nil && !fitsManifest(&tops); height++ {
 		below := tops
 		tops = list{}
 		err = u.pack(&below, height+1, &tops)
@@ -84,6 +87,11 @@ func (u *updater) update(t *tree, changes []Change) error {
 		*t = tree{height, decodeChild(tops.value(0))}
 	}
 	return err
+}
+
+// fitsManifest reports whether subtrees need no page above them.
+func fitsManifest(tops *list) bool {
+	return tops.len() == 0 || tops.len() == 1 && decodeChild(tops.value(0)).depth <= 1
 }
 
 // rewriteTop adds to out the subtrees that hold all of t's entries after the
@@ -185,7 +193,7 @@ func (u *updater) peekLeaf(ref pageRef) (p page, cached *block, err error) {
 func mergeLeaf(leaf *page, changes span, out *list) {
 	copied := 0
 	for i := changes.first; i < changes.end; i++ {
-		place, found := leaf.search(changes.key(i))
+		place, found := leaf.searchOn(copied, changes.key(i))
 		out.addPage(leaf, copied, place)
 		if copied = place; found {
 			copied++

@@ -38,13 +38,13 @@ func (a *Arrival) Check(size int64) error {
 		a.root, _, _ = readRoot(a.device) // Open reports what is wrong with it
 		a.next = rootsSize
 	}
-	for a.root.IsImage && a.next < a.root.ManifestOffset && a.next+blockSize <= size {
+	for a.root.IsImage && a.next < a.root.Manifest.Offset && a.next+blockSize <= size {
 		header := table(a.buffer.sized(tableHeaderSize))
 		if err := readAt(a.device, header, a.next); err != nil {
 			return err
 		}
 		tableSize, length := header.size(), int64(wholeBlocks(header.size()+header.dataSize()))
-		if length > a.root.ManifestOffset-a.next {
+		if length > a.root.Manifest.Offset-a.next {
 			return damaged("the extent at offset %d is too long", a.next)
 		}
 		if a.next+length > size {
@@ -89,16 +89,18 @@ func (a *Arrival) Finish(ctx context.Context, s *Snapshot) error {
 // snapshot to the next. The zero Scrub is the start. The pass takes the trees first
 // and then the newest records, so it also brings into memory first what is read most.
 type Scrub struct {
-	heap   int
-	before ID // the extents from here on are done; zero if none is
+	heap   int // in scrubOrder
+	before ID  // the extents from here on are done; zero if none is
 }
+
+var scrubOrder = [heapCount]int{branchHeap, leafHeap, briefHeap, recordHeap}
 
 // Scrub reads and checks about limit bytes, and reports whether that ends the pass.
 func (s *Snapshot) Scrub(at *Scrub, limit int64) (ended bool, err error) {
 	b := extentBuffers.get()
 	defer extentBuffers.put(b)
 	for ; at.heap < heapCount; *at = (Scrub{heap: at.heap + 1}) {
-		h := &s.heaps[at.heap]
+		h := &s.heaps[scrubOrder[at.heap]]
 		left, _ := slices.BinarySearchFunc(h.firsts, at.before, ID.Compare)
 		if at.before == (ID{}) {
 			left = len(h.extents)
@@ -120,8 +122,12 @@ func (s *Snapshot) Scrub(at *Scrub, limit int64) (ended bool, err error) {
 	} else if found.Commit < s.root.Commit {
 		return true, damaged("the roots name commit %d, but %d was synced", found.Commit, s.root.Commit)
 	}
-	_, err = readManifest(s.source().device, s.root, s.usage.File)
-	return true, err
+	for _, manifest := range s.root.manifests() {
+		if _, err := manifest.read(s.source().device, s.format, s.usage.File); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
 }
 
 // Verify checks every byte that the snapshot needs, and the shape of its trees.
@@ -157,6 +163,9 @@ type verifier struct {
 
 // subtree checks that a subtree's keys are in [from, to). If it is a leaf, it returns that.
 func (v *verifier) subtree(c child, height int, from, to []byte) (p page, err error) {
+	if c.depth > 0 && height != groupHeight {
+		return p, damaged("page %d has a buffer, and is not just above leaves", c.page.serial)
+	}
 	entries, err := v.load(c.page, height, from, to, &p)
 	if err != nil {
 		return p, err
@@ -174,29 +183,37 @@ func (v *verifier) subtree(c child, height int, from, to []byte) (p page, err er
 		leaves = append(leaves, below)
 	}
 	totals := totalsOf(entries.all(), height)
-	if c.buffer.serial != 0 && height == groupHeight {
-		buffered, err := v.load(c.buffer, height, from, to, new(page))
+	var buffers []page
+	for _, ref := range c.stack() {
+		var buffer page
+		buffered, err := v.load(ref.pageRef, groupHeight, from, to, &buffer)
 		if err != nil {
 			return p, err
 		}
 		for i := range buffered.len() {
-			if hidden, _ := splitBuffered(buffered.value(i)); hidden != weightIn(&p, leaves, buffered.key(i)) {
-				return p, damaged("page %d is wrong about the weight that an entry hides", c.buffer.serial)
+			if hidden, _ := splitBuffered(buffered.value(i)); hidden != weightIn(&p, leaves, buffers, buffered.key(i)) {
+				return p, damaged("page %d is wrong about the weight that an entry hides", ref.serial)
 			}
 			totals.addBuffered(buffered.value(i))
 		}
+		buffers = append(buffers, buffer)
 	}
-	if totals != c.totals || c.buffer.serial != 0 && height != groupHeight {
+	if totals != c.totals {
 		return p, damaged("page %d is not as its parent describes it", c.page.serial)
 	}
 	return p, v.ctx.Err()
 }
 
-func weightIn(branch *page, leaves []page, key []byte) uint32 {
-	if at := branch.route(key); at >= 0 {
-		if i, found := leaves[at].search(key); found {
-			return decodeCell(leaves[at].value(i)).weight
+// weightIn returns a key's weight in a group that has these leaves and buffers.
+func weightIn(branch *page, leaves, buffers []page, key []byte) uint32 {
+	for _, buffer := range slices.Backward(buffers) {
+		if value, found := buffer.find(key); found {
+			_, encoded := splitBuffered(value)
+			return decodeCell(encoded).weight
 		}
+	}
+	if at := branch.route(key); at >= 0 {
+		return cellIf(leaves[at].find(key)).weight
 	}
 	return 0
 }
@@ -228,7 +245,7 @@ func (s *Snapshot) Buffers(tree int) (int, error) {
 
 func (s *Snapshot) buffersUnder(c child, height int) (count int, err error) {
 	if height <= groupHeight {
-		return int(min(c.buffer.serial, 1)), nil
+		return min(c.depth, 1), nil
 	}
 	branch, err := s.branch(c.page)
 	for i := 0; i < branch.count && err == nil; i++ {

@@ -12,10 +12,7 @@ type Window struct {
 	extent     *extent
 	start, end int
 
-	// The last record that was asked for, and its extent's place in the heap.
-	last  tableCursor
-	table table
-	place int
+	last spot // the record that was asked for last
 }
 
 // A scan reads little at first, since many end soon.
@@ -24,21 +21,27 @@ const firstScanRead, largestRead = 16 << 10, 256 << 10
 // NewWindow returns a Window that uses room's memory, and allocates only for a larger record.
 func NewWindow(room []byte) Window { return Window{buffer: buffer{room}} }
 
-// read returns a record, whose data is nil if there is none.
-func (w *Window) read(h *heap, id ID) (r record, err error) {
-	ahead := 0
-	if w.moveOn(h, id) {
+// read returns a record of a pool. Its data is nil if there is none.
+func (w *Window) read(pool []heap, id ID) (record, error) {
+	ahead, at := 0, &w.last
+	if w.moveOn(pool, id) {
 		ahead = min(2*(w.end-w.start), cap(w.bytes))
-	} else if w.place, w.table, w.last, err = h.find(id); w.table == nil {
+	} else if err := at.find(pool, id); at.table == nil {
 		return record{}, err
 	}
-	return w.open(h.device, h.extents[w.place], w.table, w.last.slot, ahead)
+	h := &pool[at.heap]
+	return w.open(h.device, h.extents[at.place], at.table, at.slot, ahead)
 }
 
 // moveOn moves to the record after the last, and reports whether that is the live record id.
-func (w *Window) moveOn(h *heap, id ID) bool {
-	return w.table != nil && w.place < len(h.extents) && h.extents[w.place] == w.extent &&
-		w.last.next() && w.last.id == id && !w.extent.dead.has(w.last.index)
+func (w *Window) moveOn(pool []heap, id ID) bool {
+	at := &w.last
+	if at.table == nil || at.heap >= len(pool) {
+		return false
+	}
+	extents := pool[at.heap].extents
+	return at.place < len(extents) && extents[at.place] == w.extent &&
+		at.next() && at.id == id && !w.extent.dead.has(at.index)
 }
 
 // A ChoosyReader is a device that refuses some reads for their size. It is asked before memory is taken for a record.

@@ -1,0 +1,36 @@
+# A heap for brief records, and room for garbage
+
+**Status:** current.
+
+## The problem
+
+On an aged file of 10 GB the cleaner copied 330 to 530 B for each write. Records lay in the order of their revisions, so a third of each new extent was heartbeats,
+which are dead 20 s later. The only way to get that room back was to copy the objects between them, most of which then died of themselves a little later.
+
+## What was built
+
+A file of format 4 has two heaps of records. A record goes to the brief one if the record that it replaces lasted for fewer revisions than a third of the file's live records.
+Brief extents mostly empty by themselves, so the allowance of garbage goes to those that do not. The cleaner chooses among both by the same score.
+
+Each file guesses for itself. Records keep their IDs and bytes, so hashes and outlines do not notice. A lookup tries first the heap that is denser at that revision, and a scan merges the two.
+A flush of under 2 MB of records uses one heap, so a light load pays nothing.
+
+| A quarter of the size, flat out, with garbage of 73% of the live bytes. Copied for a write, in the last 4 million of 10 million | 1.5 million keys | 5 million, nearly all cold |
+|---|---|---|
+| One heap | 414, 395 | 84 in the last 2 million |
+| Brief under 0.04 of the live records | | 73 |
+| 0.12, which is just under the heartbeats' period | 348, 336 | |
+| 0.25 | 278, 222 | 41 |
+| 0.4 | 298, 219 | |
+| 1 | 308, 285 | |
+
+The line has a cliff on one side and a gentle slope on the other, so it was put at a third.
+
+## Garbage
+
+What is left is the cost of any log-structured file: with evenly spread writes, garbage of 35% makes the cleaner copy 1.1 bytes for each that is written, and 70% makes it copy 0.45.
+A heavy load already earned 20 s of its writes as leeway, up to half of the live bytes. It now earns a minute's, within the same half, but only while the memory can cache the file and the disk has room for a swap's second one.
+That is a real price: at 89,000 writes a second, 10 GB of data may take 18 GB where it took 14.
+
+Buffers now live for different times, so their heap has to be cleaned too. Letting it hold twice its live bytes, and not once, saved 10 B a write. The same for leaves saved 3, and was not kept.
+A flush also owes the cleaner for the pages that it replaces, and not only for its changes.
