@@ -129,7 +129,7 @@ func applyWithin(
 	}
 	w := workspaces.Get().(*workspace)
 	w.update = newUpdate(b, index, wantReply, fx)
-	w.rules, w.draft = rules, draft
+	w.rules, w.draft, w.countsDeleted = rules, draft, !rules.FreeDeletedKeys
 	w.limit, w.update.decoder = limit, &w.decoder
 	result, err := w.run(term, cmd)
 	if w.update = (update{}); result.unread == nil { // which keeps the request

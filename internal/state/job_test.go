@@ -162,11 +162,24 @@ func TestJobWhoseClientHasLeftPinsNoView(t *testing.T) {
 }
 
 func TestCompactedDeletionsAreCutIntoSteps(t *testing.T) {
-	n := newNodeSweeping(t, crawlingSweep).fillForJobs(20)
+	cutCompactedDeletionsIntoSteps(t, compat.Fifth)
+	cutCompactedDeletionsIntoSteps(t, compat.Newest)
+}
+
+func cutCompactedDeletionsIntoSteps(t *testing.T, version compat.Version) {
+	n := foundNode(t, version, crawlingSweep).fillForJobs(20)
+	listed := n.do(txn(keys("k", "l"))).Reply.(*pb.TxnResponse).Responses[0].GetResponseRange().Kvs
 	n.do(del("k", "l"))
+	holds := &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l")}
+	if version >= compat.Sixth { // whose walks pass over leaves with no live key
+		holds.Result = pb.Compare_GREATER
+		for i := 0; i < len(listed); i += 50 {
+			n.do(put(string(listed[i].Key), ""))
+		}
+	}
 	n.do(compact(n.do(put("b", "")).Revision))
 	req := txn(put("a", ""))
-	req.Compare = slices.Repeat([]*pb.Compare{{Key: []byte("k"), RangeEnd: []byte("l")}}, 127)
+	req.Compare = slices.Repeat([]*pb.Compare{holds}, 127)
 	cmd := n.command(Server, req)
 	same(t, "looks long", n.looksLong(cmd), true)
 	n.applyCommand(cmd.AsJob(), false)

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/state/schema"
@@ -14,6 +16,8 @@ type keyspace struct {
 	floor    int64 // the oldest that may be read
 	// places, unless it is zero, is how many changes of the newest revision count.
 	places uint32
+	// countsDeleted is set for a write whose rules make it visit every deleted key of a range.
+	countsDeleted bool
 	// window, if set, is memory for records. Each one that is read then ends the use of the last.
 	window *backend.Window
 }
@@ -115,9 +119,9 @@ func (k keyspace) load(v *version) error {
 	return k.read(v, v.recordKey)
 }
 
-// walk visits, in key order, every indexed key of s as it was at a revision.
-// Those that were not live then are visited too, so that the caller can give up
-// in a long run of them. The visitor must copy *v to keep it.
+// walk visits, in key order, every key of s that was live at a revision. Those that were not are visited
+// too, so that the caller can give up in a long run of them, unless the index can pass over that.
+// The visitor must copy *v to keep it.
 func (k keyspace) walk(s schema.Span, revision int64, visit func(v *version) (more bool, err error)) error {
 	if s.Empty() {
 		return nil
@@ -127,7 +131,7 @@ func (k keyspace) walk(s schema.Span, revision int64, visit func(v *version) (mo
 		return err
 	}
 	var v version
-	return schema.Scan(k.r, schema.IndexBucket, s, func(key, entry []byte) (bool, error) {
+	return k.scanIndex(s, revision, func(key, entry []byte) (bool, error) {
 		if err := v.decodeIndexEntry(key, entry); err != nil {
 			return false, err
 		}
@@ -138,6 +142,26 @@ func (k keyspace) walk(s schema.Span, revision int64, visit func(v *version) (mo
 		v.key = key // and not the one in a record, which would keep all of that in memory
 		return visit(&v)
 	})
+}
+
+// scanIndex visits the index's entries in s, or at least those of the keys that were live at a revision.
+func (k keyspace) scanIndex(s schema.Span, revision int64, visit func(key, entry []byte) (bool, error)) error {
+	index, ok := k.r.(backend.Counter)
+	if !ok || !k.mayPassDeleted(index, revision) {
+		return schema.Scan(k.r, schema.IndexBucket, s, visit)
+	}
+	var visitErr error
+	err := index.ScanWeighted(schema.IndexBucket, s.From, s.To, func(key, entry []byte, _ uint32) (more bool) {
+		more, visitErr = visit(key, entry)
+		return more && visitErr == nil
+	})
+	return cmp.Or(err, visitErr)
+}
+
+// mayPassDeleted reports whether every key that the index has as deleted was so at a revision too.
+// A queue leaves millions of those until they are compacted, and the index's branches count only the others.
+func (k keyspace) mayPassDeleted(index backend.Counter, revision int64) bool {
+	return !k.countsDeleted && !index.HasRecordFrom(k.end(revision).key())
 }
 
 // records visits the changes from a locator to the end of the newest revision, oldest first. Each is valid only during its visit.

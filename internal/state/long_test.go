@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/compat"
 )
 
 // crowd puts keys that are long enough for a few thousand deletions to spill. Every other one has lease 1.
@@ -70,11 +72,16 @@ func TestCommandThatSpillsGivesTheSameStateEventsAndReply(t *testing.T) {
 }
 
 func TestReplicasAgreeOnWhichCommandsAreLong(t *testing.T) {
+	agreeOnWhichCommandsAreLong(t, compat.Fifth)
+	agreeOnWhichCommandsAreLong(t, compat.Newest)
+}
+
+func agreeOnWhichCommandsAreLong(t *testing.T, version compat.Version) {
 	comparisons := txn(put("a", ""))
 	for range 100 {
 		comparisons.Compare = append(comparisons.Compare, &pb.Compare{Key: []byte("k"), RangeEnd: []byte("l"), Result: pb.Compare_GREATER})
 	}
-	swept, unswept := newNode(t), newNodeSweeping(t, crawlingSweep)
+	swept, unswept := newNodeAt(t, version), foundNode(t, version, crawlingSweep)
 	for _, n := range []*node{swept, unswept} {
 		n.crowd(2000)
 		same(t, "comparisons of live keys", n.isLong(comparisons, false), true)
@@ -85,7 +92,7 @@ func TestReplicasAgreeOnWhichCommandsAreLong(t *testing.T) {
 		c.Result = pb.Compare_EQUAL
 	}
 	for _, n := range []*node{swept, unswept} {
-		same(t, "comparisons of deleted keys", n.isLong(comparisons, false), true)
+		same(t, "comparisons of deleted keys", n.isLong(comparisons, false), version < compat.Sixth)
 		n.do(compact(n.do(put("b", "")).Revision))
 		if n == swept {
 			n.awaitSweep()

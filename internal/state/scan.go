@@ -233,7 +233,11 @@ func (s *scanner) eachSized(rest schema.Span, visit func(v *version, valueBytes 
 		return err
 	}
 	var v version
-	scanErr := s.index.ScanWeights(schema.IndexBucket, rest.From, rest.To, func(key, entry []byte, weight uint32) (more bool) {
+	scan := s.index.ScanWeights
+	if s.mayPassDeleted(s.index, s.Revision) {
+		scan = s.index.ScanWeighted
+	}
+	scanErr := scan(schema.IndexBucket, rest.From, rest.To, func(key, entry []byte, weight uint32) (more bool) {
 		if err = v.decodeIndexEntry(key, entry); err == nil {
 			err = s.rewind(&v, s.Revision)
 		}

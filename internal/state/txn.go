@@ -212,7 +212,8 @@ func (q *query) eachCurrent(key, end []byte, visit func(v *version) (more bool, 
 	if len(end) > 0 {
 		return q.walk(schema.SpanOf(key, end), q.revision, func(v *version) (bool, error) {
 			work := 1
-			if !v.live() && v.at.revision < q.floor && !q.guessing { // another replica may have swept it
+			// Another replica may have swept a deleted key, or may pass over it.
+			if !v.live() && (v.at.revision < q.floor || !q.countsDeleted) && !q.guessing {
 				work = 0
 			}
 			if err := q.reach(v.key, work > 0); err != nil {

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A deletion that takes many entries of the log is a job, and all other writes of keys wait for a job.
@@ -37,11 +35,9 @@ func TestDeletingOneKeyBehindManyDeletedOnesIsNoJob(t *testing.T) {
 
 	before := lastIndex()
 	s.succeeds(client.Delete(ctx, "queue/", clientv3.WithPrefix()))
-	var fault error
 	if entries := lastIndex() - before; entries > fewEntries {
-		fault = fmt.Errorf("deleting one key took %d entries of the log", entries)
+		t.Errorf("deleting one key took %d entries of the log", entries)
 	}
-	knownbug.Fails(t, fault)
 }
 
 // The puts are a second of the usual load, and would fit one sync.

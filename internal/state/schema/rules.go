@@ -61,6 +61,8 @@ type Rules struct {
 
 	// From version 6.
 
+	// FreeDeletedKeys: a deleted key in a range counts as no work, so a walk may pass over it.
+	FreeDeletedKeys bool
 	// SafeSecrets: the file notes that a new secret for tokens has keyed no proof of a password.
 	SafeSecrets bool
 	// OutsideNames: a caller may be named by a URI or a JWT. Before, that was an invalid token.
@@ -96,7 +98,8 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		SpareHoldTime:      version >= compat.Fifth,
 		OldEpochs:          version >= compat.Fifth,
 
-		SafeSecrets:  version >= compat.Sixth,
-		OutsideNames: version >= compat.Sixth,
+		SafeSecrets:     version >= compat.Sixth,
+		OutsideNames:    version >= compat.Sixth,
+		FreeDeletedKeys: version >= compat.Sixth,
 	}, nil
 }

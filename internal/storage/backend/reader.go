@@ -42,6 +42,10 @@ type Counter interface {
 	Weight(b Bucket, key []byte) (uint32, error)
 	// ScanWeights is Scan with each entry's weight.
 	ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error
+	// ScanWeighted is ScanWeights, except that it may pass over entries with no weight. Long runs of them cost little.
+	ScanWeighted(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error
+	// HasRecordFrom reports whether Records has ever had this key or a later one.
+	HasRecordFrom(key []byte) bool
 }
 
 // layers is the Counter behind views, batches and sweeps: two overlays on one
@@ -135,7 +139,25 @@ func (l *layers) Scan(b Bucket, from, to []byte, visit func(key, value []byte) b
 }
 
 // ScanWeights implements Counter.
-func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) (err error) {
+func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error {
+	return l.scan(b, from, to, false, visit)
+}
+
+// ScanWeighted implements Counter.
+func (l *layers) ScanWeighted(b Bucket, from, to []byte, visit func(key, value []byte, weight uint32) bool) error {
+	return l.scan(b, from, to, true, visit)
+}
+
+// HasRecordFrom implements Counter.
+func (l *layers) HasRecordFrom(key []byte) bool {
+	if l.expired() { // it may have no file, and every read fails
+		return true
+	}
+	id := recordID(key)
+	return l.upper.records.reaches(id) || l.lower.records.reaches(id) || l.base.snapshot.LastRecord().Compare(id) >= 0
+}
+
+func (l *layers) scan(b Bucket, from, to []byte, onlyWeighted bool, visit btree.Visitor) (err error) {
 	if l.expired() {
 		return ErrPinExpired
 	}
@@ -146,9 +168,12 @@ func (l *layers) ScanWeights(b Bucket, from, to []byte, visit func(key, value []
 	if !l.mortal { // the applier's
 		m.turn.Rank = cores.Upkeep
 	}
-	if b == Records {
+	switch {
+	case b == Records:
 		err = m.scanRecords(recordID(from))
-	} else {
+	case onlyWeighted:
+		err = l.base.snapshot.ScanWeighted(int(b), from, to, m.reach)
+	default:
 		err = l.base.snapshot.ScanWeights(int(b), from, to, m.reach)
 	}
 	if err != nil {

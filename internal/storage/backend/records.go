@@ -34,6 +34,9 @@ func (l recordList) from(id btree.ID) recordList {
 	return l[i:]
 }
 
+// reaches reports whether there is a record at or after an ID.
+func (l recordList) reaches(id btree.ID) bool { return len(l) > 0 && l[len(l)-1].ID.Compare(id) >= 0 }
+
 // get returns a record, or nil.
 func (l recordList) get(id btree.ID) []byte {
 	if rest := l.from(id); len(rest) > 0 && rest[0].ID == id {
