@@ -37,6 +37,13 @@ groups:
         expr: max by (job) (swapline_lease_hold_seconds) > 0
         labels: {severity: warning}
         annotations: {summary: "Leases are held: none expires for {{ $value | humanizeDuration }} more."}
+      - alert: SwaplineManyLeasesExpired
+        expr: >-
+          sum by (job) (increase(swapline_lease_expiries_proposed_total[2m])) > 20
+          and sum by (job) (increase(swapline_lease_expiries_proposed_total[2m]))
+          > 0.1 * max by (job) (max_over_time(swapline_leases[5m]))
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} leases, over a tenth of all, expired within two minutes."}
       - alert: SwaplineTransferStuck
         expr: >-
           swapline_snapshot_transfer_size_bytes > 0
@@ -118,6 +125,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has an archive from which the last minutes' writes cannot be restored."}
+      - alert: SwaplineShippingBehind
+        expr: swapline_shipping_lag_seconds > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} ships to a bucket from which the last minutes' writes cannot be restored."}
       - alert: SwaplineArchiveGap
         expr: increase(swapline_archive_gaps_total[1h]) > 0
         labels: {severity: warning}

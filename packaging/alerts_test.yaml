@@ -100,6 +100,21 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="13 days"}', value: 1}]
+  - name: a fleet loses a few leases all the time, and then a third
+    interval: 1m
+    input_series:
+      - {series: 'swapline_lease_expiries_proposed_total{job="s"}', values: 0+30x10 3330+30x10}
+      - {series: 'swapline_leases{job="s"}', values: 9000+0x10 6000+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="SwaplineManyLeasesExpired"})', eval_time: 11m, exp_samples: [{labels: "{}", value: 1}]}
+  - name: shipping that falls behind
+    interval: 1m
+    input_series:
+      - {series: swapline_shipping_lag_seconds, values: 30+0x10 90+60x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineShippingBehind"})', eval_time: 18m, exp_samples: [{labels: "{}", value: 1}]}
   - name: an archive that falls behind, and then has a gap
     interval: 1m
     input_series:

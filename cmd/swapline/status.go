@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/status"
+	"github.com/swapline/swapline/internal/wait"
 )
 
 type statusCommand struct {
 	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs. Any one reports on every replica."`
 	clientTLS
 	Timeout time.Duration `default:"3s" help:"How long to wait for an answer."`
+	For     time.Duration `help:"Time the syncs of logs for this long (default: since each replica started)."`
 	JSON    bool          `name:"json" help:"Print JSON instead of a table."`
 	Check   bool          `help:"Also fail if the cluster cannot take writes."`
 }
@@ -25,6 +27,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: security}, Timeout: c.Timeout}
 	cluster, err := status.Fetch(ctx, client, c.urls(c.Endpoints))
+	if c.For > 0 && len(cluster.Replicas) > 0 && wait.Sleep(ctx, c.For) {
+		earlier := cluster
+		cluster, err = status.Fetch(ctx, client, c.urls(c.Endpoints))
+		cluster.CountSyncsSince(earlier)
+	}
 	if len(cluster.Replicas) == 0 {
 		return fmt.Errorf("no replica answered at --endpoints: %w", err)
 	}

@@ -19,7 +19,7 @@ type topCommand struct {
 	rootClient
 	Cluster bool          `help:"Also ask every member and read replica, at the client URL that it advertises."`
 	For     time.Duration `default:"3s" help:"How long to count."`
-	By      string        `default:"requests" enum:"requests,bytes,watches" help:"Sort by requests, bytes or watches."`
+	By      string        `default:"requests" enum:"requests,bytes,watches,time" help:"requests, bytes, watches or time."`
 	Rows    uint8         `default:"10" help:"How many of each to show."`
 	Depth   int           `default:"2" help:"How many parts of a key, between slashes, make its prefix."`
 }

@@ -21,6 +21,9 @@ const (
 	Requests Measure = iota
 	Bytes
 	Watches
+	// RangeTime is the microseconds that calls over a range of keys have taken. The time of all calls would
+	// put first whoever makes the most, and so waits the longest behind those ranges.
+	RangeTime
 	measureCount
 )
 

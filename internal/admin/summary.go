@@ -12,7 +12,9 @@ import (
 	"github.com/swapline/swapline/internal/activity"
 )
 
-var measures = map[string]activity.Measure{"requests": activity.Requests, "bytes": activity.Bytes, "watches": activity.Watches}
+var measures = map[string]activity.Measure{
+	"requests": activity.Requests, "bytes": activity.Bytes, "watches": activity.Watches, "time": activity.RangeTime,
+}
 
 // A Summary adds up the replies of several replicas. The zero Summary is empty.
 type Summary struct {
@@ -37,14 +39,15 @@ func (s *Summary) Add(reply TopReply) {
 	}
 }
 
-// Write prints so many rows of each table, sorted by "requests", "bytes" or "watches".
+// Write prints so many rows of each table, sorted by "requests", "bytes", "watches" or "time".
 func (s *Summary) Write(w io.Writer, sampled time.Duration, by string, rows int) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	line := func(name string, u activity.Usage) {
-		fmt.Fprintf(table, "%s\t%.1f\t%s\t%d\n", name, float64(u[activity.Requests])/sampled.Seconds(),
-			humanize.IBytes(uint64(float64(u[activity.Bytes])/sampled.Seconds())), u[activity.Watches])
+		fmt.Fprintf(table, "%s\t%.1f\t%s\t%d\t%.1f\n", name, float64(u[activity.Requests])/sampled.Seconds(),
+			humanize.IBytes(uint64(float64(u[activity.Bytes])/sampled.Seconds())), u[activity.Watches],
+			float64(u[activity.RangeTime])/1000/sampled.Seconds())
 	}
-	const columns = "\tREQUESTS/S\tBYTES/S\tWATCHES\n"
+	const columns = "\tREQUESTS/S\tBYTES/S\tWATCHES\tRANGE MS/S\n"
 	fmt.Fprint(table, "REPLICAS", columns)
 	line(strconv.Itoa(len(s.replicas)), s.total)
 	for i, tally := range []*activity.Tally{&s.users, &s.addresses, &s.prefixes} {

@@ -95,6 +95,7 @@ func TestAJWTReachesOnlyItsOwnPrefixAtEveryKindOfReplica(t *testing.T) {
 	}
 }
 
+// Promises: access-21.
 func TestOpenStreamsEndWithTheirJWTItsKeyOrItsName(t *testing.T) {
 	for name, end := range map[string]func(fleet){
 		"expiry":  func(fleet) {},

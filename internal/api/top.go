@@ -114,8 +114,15 @@ type sample struct {
 }
 
 func (s *sample) countTraffic(call rpc.Call, usage activity.Usage) {
+	key, end := activity.Subject(call.Method, call.Head)
+	if len(end) > 0 {
+		usage[activity.RangeTime] = call.Took.Microseconds()
+	}
+	if usage == (activity.Usage{}) {
+		return
+	}
 	s.countCaller(call.Stream, call.Client, usage)
-	if key, _ := activity.Subject(call.Method, call.Head); len(key) > 0 {
+	if len(key) > 0 {
 		s.prefixes.Add(activity.Prefix(key, s.depth), usage)
 	}
 }

@@ -60,7 +60,7 @@ func (a *Account) report() status.Replica {
 		}
 	}
 	if a.Gatherer != nil {
-		report.Traffic = status.Measure(a.Gatherer)
+		report.Measure(a.Gatherer)
 	}
 	if t := s.Transfer; t.Active {
 		report.Transfer = &status.Transfer{Phase: t.Phase, Started: t.Started, ReceivedBytes: t.Received, TotalBytes: t.Total}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/members"
@@ -69,7 +70,26 @@ func (s *Surveyor) All(ctx context.Context) status.Cluster {
 	go func() { others <- s.readReplicas(ctx) }()
 	cluster := s.Members(ctx)
 	cluster.Add(<-others...)
+	cluster.Absent = s.absent(cluster.Replicas)
 	return cluster
+}
+
+// absent goes by name, so that a read replica which has come back with another disk or address does not count.
+func (s *Surveyor) absent(present []status.Replica) (names []string) {
+	view := s.Store.Backend.Pin()
+	defer view.Release()
+	listed, _ := state.ReadReplicas(view) // a file that cannot be read stops the replica
+	seen := map[string]bool{}
+	for _, r := range present {
+		seen[r.Name] = true
+	}
+	for _, r := range listed {
+		if !seen[r.Name] && time.Since(r.Enrolled) < state.ListingLife {
+			seen[r.Name] = true
+			names = append(names, r.Name)
+		}
+	}
+	return names
 }
 
 func (s *Surveyor) readReplicas(ctx context.Context) []status.Replica {

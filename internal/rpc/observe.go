@@ -19,6 +19,8 @@ type Call struct {
 	// Head is the start of a unary call's request, encoded. One that an InlineHandler took may have none.
 	Head      []byte
 	Streaming bool
+	// Took is set only for the last time that a Tap hears of a call, which counts no traffic.
+	Took time.Duration
 }
 
 // An Observer hears of each call that failed, or was unary and slow. A nil outcome is OK. Of slow calls that
@@ -93,6 +95,11 @@ func (s *Stream) noteSent(messages, bytes int) {
 func (s *Stream) noteEnd() {
 	c := s.conn
 	c.tally.countEnd(s)
+	if tap := c.server.tap.Load(); tap != nil && s.head != nil {
+		call := s.Call()
+		call.Took = s.Age()
+		(*tap)(call, 0, 0)
+	}
 	if c.server.opts.Observer == nil || s.outcome == nil && (s.streaming() || c.tally.ok > 1) {
 		return
 	}

@@ -119,6 +119,7 @@ func (s *scene) expect(lag float64, files ...string) {
 	}
 }
 
+// Promises: restore-14.
 func TestFilesArriveInOrderAndTheLagCountsOnlyWhatCanBeRestored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScene(t)

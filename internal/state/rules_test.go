@@ -67,6 +67,7 @@ func TestAPatternGivesEachNameOfItsSourceAPrefix(t *testing.T) {
 	n.expectPut(t, auth.Present(jwtOf("m-1").Token, ""), "/s/jwt:m-1/k", rpctypes.ErrGRPCInvalidAuthToken)
 }
 
+// Promises: access-20.
 func TestNoTwoCallersShareAKeyOfTheirOwnPrefixes(t *testing.T) {
 	var patterns []string
 	for slashes := range 5 {
@@ -104,6 +105,7 @@ func TestNoTwoCallersShareAKeyOfTheirOwnPrefixes(t *testing.T) {
 	})
 }
 
+// Promises: access-20.
 func TestAUserNeverSharesANameOrAPlaceholderWithAnOutsider(t *testing.T) {
 	n := nodeWithFleet(t, "jwt:*")
 	n.expectPut(t, jwtOf("a"), "/s/jwt:a/k", nil)
@@ -135,6 +137,18 @@ func TestABlockHoldsAtOnceAgainstEveryKindOfCredential(t *testing.T) {
 		n.check(n.tryRule(Server, auth.Rule{Kind: auth.Blocked, Text: name}, true))
 		n.expectPut(t, c, key, nil)
 	}
+}
+
+// Promises: access-13.
+func TestAUserWhoseNameFitsAPatternIsDeletedOnlyOnceItIsBlocked(t *testing.T) {
+	n := nodeWithFleet(t, "m-*")
+	n.addUser("m-1")
+	if err := n.try(Server, &pb.AuthUserDeleteRequest{Name: "m-1"}).Err; err == nil {
+		t.Error("it was deleted, and its certificate keeps the role")
+	}
+	n.setRule(auth.Blocked, "", "m-1", "")
+	n.do(&pb.AuthUserDeleteRequest{Name: "m-1"})
+	n.expectPut(t, auth.Present("", "m-1"), "/s/m-1/k", errDenied)
 }
 
 func TestADeletedRoleLeavesNoRulesToItsSuccessor(t *testing.T) {

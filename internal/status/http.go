@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -76,7 +77,12 @@ func Fetch(ctx context.Context, client *http.Client, endpoints []string) (Cluste
 		}
 		merged.Store = cmp.Or(merged.Store, answer.Store)
 		merged.Add(answer.Replicas...)
+		merged.Absent = append(merged.Absent, answer.Absent...)
 	}
+	slices.Sort(merged.Absent)
+	merged.Absent = slices.DeleteFunc(slices.Compact(merged.Absent), func(name string) bool { // another endpoint sees it
+		return slices.ContainsFunc(merged.Replicas, func(r Replica) bool { return r.Name == name })
+	})
 	return merged, errors.Join(failures...)
 }
 

@@ -24,6 +24,8 @@ type Cluster struct {
 	Store    string    `json:"store,omitempty"`
 	Time     time.Time `json:"time"`
 	Replicas []Replica `json:"replicas"`
+	// Absent names the whole read replicas that have run in the last days, and are not attached now.
+	Absent []string `json:"absent,omitempty"`
 }
 
 // Role is a replica's part in the cluster.
@@ -82,6 +84,7 @@ type Replica struct {
 	Transfer *Transfer `json:"transfer,omitempty"`
 	Swaps    []Swap    `json:"swaps,omitempty"` // since the process started, oldest first
 	Traffic  *Traffic  `json:"traffic,omitempty"`
+	Syncs    *Syncs    `json:"syncs,omitempty"`
 }
 
 // A Hold is the way in which an operator keeps the cluster's version.

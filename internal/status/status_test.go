@@ -113,7 +113,9 @@ func TestMeasureSortsMethodsIntoReadsAndWrites(t *testing.T) {
 	for method, seconds := range map[string]float64{"Range": 0.5, "Put": 1.5, "Txn": 3, "Watch": 0.5} {
 		latency.WithLabelValues(method).Observe(seconds)
 	}
-	got := Measure(registry)
+	var replica Replica
+	replica.Measure(registry)
+	got := replica.Traffic
 	if diff := cmp.Diff(&Traffic{Time: got.Time, Bounds: []float64{1, 2}, Reads: []uint64{1, 1, 1}, Writes: []uint64{0, 1, 2}}, got); diff != "" {
 		t.Error(diff)
 	}

@@ -42,12 +42,14 @@ func (c Cluster) WriteTable(w io.Writer) error {
 	c.describeHolds(&problems)
 	c.describeBuilds(&problems)
 	c.describeArchives(&problems)
+	c.describeAbsent(&problems)
 	if zone := c.crowdedZone(); zone != "" {
 		fmt.Fprintf(&problems, "Zone %s has so many voters that the cluster would not outlast its loss.\n", printable(zone))
 	}
 	if c.Store != "" {
 		fmt.Fprintf(table, "\nStore ID: %s\n", printable(c.Store))
 	}
+	c.describeSyncs(table)
 	if problems.Len() > 0 {
 		fmt.Fprint(table, "\n", problems.String())
 	}
@@ -89,6 +91,16 @@ func (c Cluster) describeHolds(w io.Writer) {
 		if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.Hold == hold }); i >= 0 {
 			fmt.Fprintf(w, "The cluster's version is held at %d by `%s`, until `swapline upgrade finish`.\n", c.Replicas[i].ClusterVersion, hold)
 		}
+	}
+}
+
+func (c Cluster) describeAbsent(w io.Writer) {
+	var names []string
+	for _, name := range c.Absent {
+		names = append(names, printable(name))
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(w, "These read replicas ran in the last days, and are absent: %s.\n", strings.Join(names, ", "))
 	}
 }
 

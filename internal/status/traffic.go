@@ -23,18 +23,20 @@ type Traffic struct {
 	Writes []uint64 `json:"writes"`
 }
 
-// Measure reads the request counts from a replica's metrics.
-func Measure(metrics prometheus.Gatherer) *Traffic {
-	traffic := &Traffic{Time: time.Now()}
+// Measure reads the counts of requests and syncs from the replica's metrics.
+func (r *Replica) Measure(metrics prometheus.Gatherer) {
+	r.Traffic = &Traffic{Time: time.Now()}
 	families, _ := metrics.Gather() // after an error it still returns what it could read
 	for _, family := range families {
-		if family.GetName() == latencyMetric {
-			for _, series := range family.GetMetric() {
-				traffic.add(method(series), series.GetHistogram())
+		for _, series := range family.GetMetric() {
+			switch family.GetName() {
+			case latencyMetric:
+				r.Traffic.add(method(series), series.GetHistogram())
+			case syncMetric:
+				r.Syncs = syncsIn(series.GetHistogram())
 			}
 		}
 	}
-	return traffic
 }
 
 func method(series *dto.Metric) string {

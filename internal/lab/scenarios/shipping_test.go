@@ -102,6 +102,7 @@ func (a archiving) keygen() (private, public string) {
 	return private, public
 }
 
+// Promises: restore-14.
 func TestAShippedArchiveIsRestoredAndSearchedAfterOutages(t *testing.T) {
 	const marker = "a value that the storage must never see"
 	a := startVotersForAnArchive(t, 1, nil)

@@ -75,6 +75,7 @@ type Timers struct {
 	wake    wait.Signal
 	late    wait.Signal // the timers may be well behind the leader's
 	expired prometheus.Counter
+	losses  losses
 	applier applierWatch
 	cutoff  *cutoff // nil unless leases are due; it belongs to Run, as do the next two
 	present Presence
@@ -322,6 +323,7 @@ func (t *Timers) expire(ctx context.Context, at time.Duration, some []timer) err
 	err := t.opts.Expire(ctx, stamped)
 	if err == nil {
 		t.expired.Add(float64(len(stamped)))
+		t.losses.note(len(stamped), t.count(), t.opts.Logger)
 	}
 	return err
 }

@@ -22,7 +22,9 @@ var (
 	policyKey    = []byte("rules")
 	blockedNames = schema.Span{From: []byte("~blocked/"), To: []byte("~blocked0")}
 
-	errNoSuchRule   = status.Error(codes.FailedPrecondition, "swapline: there is no such rule")
+	errNoSuchRule = status.Error(codes.FailedPrecondition, "swapline: there is no such rule")
+	errStillBound = status.Error(codes.FailedPrecondition,
+		"swapline: the name fits a role's pattern, so its certificate would still work: run `swapline access block` first")
 	errTooManyRules = status.Errorf(codes.FailedPrecondition, "swapline: roles may have %d rules in all", mostRules)
 )
 
@@ -226,6 +228,20 @@ func (a *edit) dropRules(role string) error {
 	ofRole := func(r Rule) bool { return r.Role == role }
 	if slices.ContainsFunc(rules, ofRole) {
 		a.putPolicy(slices.DeleteFunc(rules, ofRole))
+	}
+	return err
+}
+
+// refuseIfBound stops the deletion of a user whose certificate would still hold a role by its pattern.
+// Blocking the name unasked would shut out a whole fleet whose operator is only clearing away its users.
+func (a *edit) refuseIfBound(user string) error {
+	rules, err := loadPolicy(a.r)
+	if !slices.ContainsFunc(rules, func(r Rule) bool { return r.matches(&Principal{name: user}) }) {
+		return err
+	}
+	blocked, err := isBlocked(a.r, user)
+	if err == nil && !blocked {
+		return errStillBound
 	}
 	return err
 }

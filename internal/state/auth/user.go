@@ -114,6 +114,9 @@ func (a *edit) deleteUser(name string) error {
 	if err != nil {
 		return err
 	}
+	if err := a.refuseIfBound(name); err != nil {
+		return err
+	}
 	a.batch.Delete(schema.UserBucket, u.Name)
 	a.userChanged(u)
 	return nil
