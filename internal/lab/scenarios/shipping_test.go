@@ -57,7 +57,7 @@ func (c *child) start() {
 	c.must(err)
 	c.kill = sync.OnceFunc(func() {
 		_ = cmd.Process.Kill()
-		<-exited
+		_ = <-exited //nolint:staticcheck // it was killed
 	})
 }
 
