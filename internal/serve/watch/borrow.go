@@ -91,7 +91,10 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	}
 	defer h.inbox.post(func() { h.promised = h.promised[:len(h.promised)-1] })
 	ahead := readAhead{hub: h, began: time.Now(), between: between, used: wait.NewSignal()}
-	rule := func(r ruling) { h.inbox.post(func() { h.accept(asked.Claims, r) }) }
+	rule := func(r ruling) {
+		h.inbox.post(func() { h.accept(asked.Claims, r) })
+		h.noteFloor(r.Floor)
+	}
 	var refusal error
 	err := l.from(asked, rule, func(x *excerpt) bool {
 		if o = (outcome{next: x.from, floor: x.floor}); x.floor != 0 {

@@ -205,8 +205,13 @@ func (d *delivery) shares(g *group) bool {
 
 // handOut queues the feeds, which have every event before end, and moves the cohort there.
 func (d *delivery) handOut(end int64) {
+	blank := handout{hub: d.hub, through: end - 1}
+	if d.cohort == d.hub.current {
+		blank.headBefore = d.hub.head()
+	}
 	d.cohort.next = max(d.cohort.next, end)
-	out := handout{hub: d.hub, through: end - 1, prompt: true, early: d.early}
+	out := blank
+	out.prompt, out.early = true, d.early
 	for i, f := range d.feeds {
 		if d.err == nil && !f.ofCrowd {
 			prefetchAfter(d.feeds[i:])
@@ -222,15 +227,15 @@ func (d *delivery) handOut(end int64) {
 			f.release()
 		}
 	}
-	d.handOutToCrowds(crowds, end)
+	d.handOutToCrowds(crowds, blank)
 	for _, c := range d.chunks {
 		c.release()
 	}
 	d.feeds, d.chunks, d.tapes, d.held, d.offered, d.due = d.feeds[:0], d.chunks[:0], [4]tape{}, 0, 0, false
 }
 
-func (d *delivery) handOutToCrowds(feeds []*feed, end int64) {
-	out, left := handout{hub: d.hub, through: end - 1}, sliceWatchers
+func (d *delivery) handOutToCrowds(feeds []*feed, blank handout) {
+	out, left := blank, sliceWatchers
 	for _, f := range feeds {
 		for past := len(f.group.members); past > 0; { // from the end, since the last member takes the place of one that stalls
 			first := max(past-left, 0)
@@ -241,7 +246,7 @@ func (d *delivery) handOutToCrowds(feeds []*feed, end int64) {
 			if d.send(&out); d.previews != nil {
 				d.previews.give(d.hub)
 			}
-			out, left = handout{hub: d.hub, through: end - 1}, sliceWatchers
+			out, left = blank, sliceWatchers
 		}
 	}
 	d.send(&out)

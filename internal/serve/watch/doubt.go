@@ -38,6 +38,8 @@ type keyRange struct{ Key, End []byte }
 
 // A ruling is what a lender says of permissions, in the state that its events then come from.
 type ruling struct {
+	// Floor is the lender's compaction floor. Release 5 leaves it out.
+	Floor    int64
 	At       checkpoint
 	Changed  []auth.Subject // since the borrower's checkpoint
 	Findings []finding      // one for each claim

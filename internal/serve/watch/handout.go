@@ -9,8 +9,10 @@ const crowdWatchers = 1024
 type handout struct {
 	hub     *Hub
 	through int64 // the feeds' last revision
-	prompt  bool  // they are not those of crowds
-	early   bool  // they are a preview's
+	// headBefore is where the head was before these feeds, or zero unless they move it.
+	headBefore int64
+	prompt     bool // they are not those of crowds
+	early      bool // they are a preview's
 
 	streams   []*Stream // each has a portion
 	stopped   []stop
@@ -85,6 +87,9 @@ func (o *handout) portionOf(s *Stream) *portion {
 	if s.portion.messages == nil {
 		s.portion = portion{messages: newMessages(), room: s.out.room()}
 		o.streams = append(o.streams, s)
+		if o.headBefore != 0 {
+			s.addIdleProgress(s.portion.messages, o.headBefore)
+		}
 	}
 	return &s.portion
 }

@@ -84,7 +84,7 @@ type Hub struct {
 	borrowing   atomic.Bool  // a peer has been supplying the events
 	makingUp    atomic.Bool  // and is sending a backlog of them
 	behind      atomic.Int64 // watchers
-	seenFloor   atomic.Int64 // of the last view that was published
+	seenFloor   atomic.Int64 // the highest, here or at a lender
 	ledger      ledger
 	tails       tails
 	senders     senders

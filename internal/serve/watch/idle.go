@@ -5,6 +5,7 @@ package watch
 //
 // So a round follows each compaction. It sends progress to the watchers that the next compactions are likely
 // to overtake. An idle watcher thus costs one small message in about the time for which history is kept.
+// The round goes slowly, and a stream that gets an event meanwhile has its progress in the same write.
 
 import (
 	"iter"
@@ -15,15 +16,18 @@ const (
 	// One step of a round looks at so many watchers at most, and tells so many, on so many streams.
 	// Each stream takes a system call here and wakes a client, so a fleet's are spread over seconds.
 	idleVisits, idleTold, idleStreams = 4096, 1024, 100
+	// A stream with more than mostRiders watchers waits for the round, which keeps a delivery short.
+	mostRiders = 16
 	// A watcher is told if so many more compactions like the last would overtake it.
 	compactionsAhead = 2
 )
 
 // idleRounds is the state of those rounds.
 type idleRounds struct {
-	busy  bool  // one is planned or under way
-	again bool  // there has been a compaction since that
-	floor int64 // when the last began
+	number int   // of the latest that has begun
+	busy   bool  // one is planned or under way
+	again  bool  // there has been a compaction since that
+	floor  int64 // when the last began
 	// horizon is the revision that a client must know of to be left alone.
 	horizon int64
 	// next yields the watchers that the round has yet to visit, and stop ends that. Both are nil between rounds.
@@ -38,10 +42,12 @@ func (r *idleRounds) end() {
 	r.busy, r.next, r.stop = false, nil, nil
 }
 
-// noteFloor takes that of each view which the applier publishes.
+// noteFloor takes that of each view which the applier publishes, and of a peer that lends events.
 func (h *Hub) noteFloor(floor int64) {
-	if h.seenFloor.Swap(floor) < floor && h.listening.Load() {
-		h.inbox.post(h.planIdleRound)
+	for seen := h.seenFloor.Load(); seen < floor; seen = h.seenFloor.Load() {
+		if h.seenFloor.CompareAndSwap(seen, floor) && h.listening.Load() {
+			h.inbox.post(h.planIdleRound)
+		}
 	}
 }
 
@@ -61,9 +67,15 @@ func (h *Hub) postAfter(delay time.Duration, task func()) {
 
 // beginIdleRound takes the head at the time of the compaction.
 func (h *Hub) beginIdleRound(head int64) {
-	r, floor := &h.idle, h.floor()
+	r, floor := &h.idle, h.seenFloor.Load()
+	if h.current.next < floor && h.watchers > 0 { // progress would name a revision that is compacted too
+		r.end()
+		h.planIdleRound()
+		return
+	}
 	r.horizon = min(floor+compactionsAhead*max(floor-r.floor, 0), head)
 	r.floor = floor
+	r.number++
 	r.next, r.stop = iter.Pull(h.all)
 	h.stepIdleRound()
 }
@@ -96,6 +108,22 @@ func (h *Hub) stepIdleRound() {
 	if r.again {
 		h.planIdleRound()
 	}
+}
+
+// addIdleProgress does a round's work early, for a stream that is about to be sent some messages anyway.
+// Every current watcher must have had all of its events up to the revision.
+func (s *Stream) addIdleProgress(ms *messages, revision int64) {
+	r := &s.hub.idle
+	if r.next == nil || s.idleRound == r.number || len(s.watchers) > mostRiders {
+		return
+	}
+	s.idleRound, s.replies = r.number, ms
+	for _, w := range s.watchers {
+		if !w.behind() && w.firstProgress <= revision && w.needsProgress(r.horizon) {
+			w.tellProgress(revision)
+		}
+	}
+	s.replies = nil
 }
 
 // needsProgress reports whether the client would resume from before a revision, and takes progress safely.

@@ -130,3 +130,49 @@ func TestAWatcherThatIsBehindIsToldOfNoRevisionThatItHasYetToHear(t *testing.T) 
 		c.expect(events...)
 	})
 }
+
+func TestAReplicaThatLagsTellsIdleWatchersOfItsPeersCompactions(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.connectWithWindow(caller{}, 10)
+		c.watch(key("quiet"))
+		w.transferring.Store(true)
+		head := w.Do(put("other", "v")).Revision
+		w.level(w.helpers[:]...)
+		time.Sleep(time.Second) // in which it borrows that write
+		w.Do(&pb.CompactionRequest{Revision: head})
+		w.level(w.helpers[:]...)
+		time.Sleep(roundTime)
+		if told, _ := c.progress(); told[0] != head {
+			w.t.Errorf("the watcher was told of %v, and its peers have compacted to %d", told, head)
+		}
+	})
+}
+
+func TestProgressGoesWithAnEventAndNeverAheadOfOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 0)
+		var clients []*client
+		for range crowdWatchers {
+			c := f.connectWithWindow(caller{}, 10)
+			c.watch(key("quiet"))
+			c.watch(key("broadcast"))
+			clients = append(clients, c)
+		}
+		own := clients[:crowdWatchers/2] // whose events go out before the crowd's
+		for _, c := range own {
+			c.watch(key("own"))
+		}
+		head := f.Do(put("other", "v")).Revision
+		f.Do(&pb.CompactionRequest{Revision: head})
+		time.Sleep(idleTime + idleStepGap/2)
+		f.Do(txn(put("own", "v"), put("broadcast", "v")))
+		synctest.Wait()
+		for _, c := range clients {
+			told, _ := c.progress()
+			if told[0] != head || told[1] != head {
+				t.Fatalf("with the events of revision %d, the watchers had been told of %v", head+1, told)
+			}
+		}
+		time.Sleep(roundTime)
+	})
+}

@@ -111,7 +111,7 @@ func (l *Lender) Lend(line Line, encoded []byte) error {
 	}
 	view := l.pin()
 	defer view.Release()
-	r := ruling{At: checkpointOf(view)}
+	r := ruling{At: checkpointOf(view), Floor: view.Mark().Floor}
 	if r.At.AuthRevision == unknownAuth {
 		return errNotLending
 	}

@@ -123,7 +123,11 @@ func (w *watcher) reportProgress() {
 	reached := min(w.cursor()-1, w.stream.hub.head())
 	level := w.current() || w.outside && w.cohort != nil && w.firstProgress <= reached
 	if level && w.stream.out.length() < maxUnsent {
-		w.lastProgress = reached
-		w.stream.reply(newResponse(w.id, reached))
+		w.tellProgress(reached)
 	}
+}
+
+func (w *watcher) tellProgress(revision int64) {
+	w.lastProgress = revision
+	w.stream.reply(newResponse(w.id, revision))
 }

@@ -56,6 +56,7 @@ type Stream struct {
 	rights    auth.Permissions // as last checked; zero until a create has shown a valid credential
 	grantedBy uint64           // a log index whose state allowed the newest watcher
 	creates   int
+	idleRound int // the last in which it was sent progress with an event
 	nextID    int64
 	leaving   bool // it is about to end, and takes no more requests
 	moved     bool // it is about to end with ErrResume

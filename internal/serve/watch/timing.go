@@ -34,7 +34,7 @@ const (
 // For idle.go.
 const (
 	// A round of progress begins idleTime after a compaction, for the watchers that have heard nothing since that.
-	idleTime = 2 * time.Second
+	idleTime = time.Second
 	// idleStepGap is the time between two of its steps.
 	idleStepGap = 20 * time.Millisecond
 )
