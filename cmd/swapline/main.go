@@ -27,6 +27,7 @@ type commandLine struct {
 	Proxy    proxyCommand    `cmd:"" help:"Serve etcd's API on this machine, and ride out failures of replicas."`
 	Status   statusCommand   `cmd:"" help:"Show each replica's role, lag, file size and swap."`
 	Top      topCommand      `cmd:"" help:"Show the busiest users, addresses and prefixes."`
+	Clients  clientsCommand  `cmd:"" help:"List who is connected."`
 	Access   accessCommand   `cmd:"" help:"Give roles to names by pattern, prefixes by name, and shut names out."`
 	Quota    quotaCommand    `cmd:"" help:"Limit what a prefix or a user may hold."`
 	Rate     rateCommand     `cmd:"" help:"Limit the requests a second of a user, or under a prefix."`

@@ -15,17 +15,22 @@ import (
 // longSample is one that is announced, so that it does not pass for a hang.
 const longSample = 5 * time.Second
 
-type topCommand struct {
+// eachReplica has the flags of the commands that ask replicas one by one.
+type eachReplica struct {
 	rootClient
-	Cluster bool          `help:"Also ask every member and read replica, at the client URL that it advertises."`
-	For     time.Duration `default:"3s" help:"How long to count."`
-	By      string        `default:"requests" enum:"requests,bytes,watches,time" help:"requests, bytes, watches or time."`
-	Rows    uint8         `default:"10" help:"How many of each to show."`
-	Depth   int           `default:"2" help:"How many parts of a key, between slashes, make its prefix."`
+	Cluster bool `help:"Also ask every member and read replica, at the client URL that it advertises."`
+}
+
+type topCommand struct {
+	eachReplica
+	For   time.Duration `default:"3s" help:"How long to count."`
+	By    string        `default:"requests" enum:"requests,bytes,watches,time" help:"requests, bytes, watches or time."`
+	Rows  uint8         `default:"10" help:"How many of each to show."`
+	Depth int           `default:"2" help:"How many parts of a key, between slashes, make its prefix."`
 }
 
 func (*topCommand) Help() string {
-	return "It needs the root role, and counts only at the replicas that it asks."
+	return "It needs the root role or the power to monitor, and counts only at the replicas that it asks."
 }
 
 func (c *topCommand) Run(ctx context.Context) error {
@@ -58,7 +63,7 @@ func (c *topCommand) Run(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-func (c *topCommand) targets(ctx context.Context) ([]string, error) {
+func (c eachReplica) targets(ctx context.Context) ([]string, error) {
 	urls := c.urls(c.Endpoints)
 	if c.Cluster {
 		others, err := ask(ctx, c.rootClient, admin.ListEndpoints, admin.None{})

@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/state/quota"
 )
 
-// Each of these needs the root role.
+// Each of these needs the root role. For ListQuotas, the power to monitor will do.
 const (
 	ChangeQuota Method[quota.Change, None] = "ChangeQuota"
 	// ListQuotas answers with a [quota.Report], which the server passes on as it got it.

@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/activity"
 )
 
-// Both need the root role.
+// Both need the root role, or the power to monitor.
 const (
 	// Top counts one replica's traffic for a while.
 	Top Method[TopRequest, TopReply] = "Top"

@@ -13,12 +13,14 @@ type adminService struct {
 }
 
 func (s adminService) register(registrar *rpc.Server) {
+	sampler := newSampler(s.server, registrar)
 	registrar.RegisterService(admin.Service(
 		admin.Region.Handle(s.region),
 		admin.ForceRegion.Handle(s.region),
 		greetMethod.Handle(s.greet),
 		admin.RevisionAt.Handle(s.revisionAt),
-		admin.Top.Handle(newSampler(s.server, registrar).top),
+		admin.Top.Handle(sampler.top),
+		admin.ListClients.Handle(sampler.listClients),
 		admin.ListEndpoints.Handle(s.listEndpoints),
 		admin.ChangeQuota.Handle(s.changeQuota),
 		admin.ListQuotas.Handle(s.listQuotas),

@@ -111,6 +111,9 @@ func (s *server) methods() map[string]row {
 		"Admin/ListEndpoints": {monitors, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.ListEndpoints, nil),
 		}},
+		"Admin/ListClients": {monitors, noRate, needsState, resent, unlogged, &extras{
+			precheck: validJSON(admin.ListClients, nil),
+		}},
 		"Admin/Top": {monitors, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.Top, nil), waits: true,
 		}},

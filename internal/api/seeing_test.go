@@ -58,3 +58,13 @@ func TestStatusShowsSyncsAndAReadReplicaThatHasGone(t *testing.T) {
 	gone.Kill()
 	h.awaitOutput(`are absent: `+gone.Name+`\.`, "status", "--for=100ms")
 }
+
+func TestClientsListsIdleConnectionsByUser(t *testing.T) {
+	f := startFleet(t, 1)
+	for _, name := range []string{"m-1", "m-1", "m-2"} {
+		f.watch(f.clientWith(clientv3.Config{Token: f.jwt(name, time.Hour)}, f.Node(0)), "/s/jwt:"+name+"/k")
+	}
+	const rows = `AGENT\n\S+ +jwt:m-1 +127.0.0.1 +2 +2 +grpc-go\S+\n\S+ +jwt:m-2 +127.0.0.1 +1 +1 +\S+\n$`
+	f.awaitOutput(rows, "clients", "jwt:", "--user", "root:"+password)
+	f.awaitOutput("permission denied", "clients", "--user", "machine:"+password)
+}

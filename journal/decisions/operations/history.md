@@ -28,19 +28,21 @@ Entries are applied in runs, and each result says which revision its entry reach
 ## Measured
 
 A generated archive of 10.0 GB had 321 files and 16.0 million puts of 575 random bytes, over 250,000 keys and by 1,000 users, with a compaction every 500,000 revisions.
-The archive and the scratch directory were in memory. The command had two cores of a busy machine, and listed one machine's prefix. One run:
+The archive and the scratch directory were in memory. The command had two cores of a busy machine, and listed one machine's prefix. A second archive had a quarter of that. One run each:
 
-| | |
-|---|---|
-| Time | 120 s, which is 134,000 entries or 84 MB a second |
-| CPU | 159 s |
-| Largest resident size | 791 MiB |
-| Largest scratch directory, sampled every 5 s | 1.2 GB |
+| | 10.0 GB | 2.5 GB |
+|---|---|---|
+| Time | 120 s | 16 s |
+| CPU | 159 s | 28 s |
+| Largest resident size | 791 MiB | 722 MiB |
+| Largest scratch directory, sampled every 5 s | 1.2 GB | not sampled |
+
+That is 84 and 160 MB a second. The machine was busier during the first.
 
 Memory is four files of 32 MiB with their decoded entries, the backend's overlay and cache, and the collector's slack. None of those follows the archive's length.
 Only the list of names does. The scratch directory follows the store and its uncompacted history.
 
 ## What stands in the way
 
-A day at 250,000 machines is far more than 10 GB, and the replay is only a few times quicker than that fleet writes. `--since` starts from the nearest base, which bounds a search by the store's size.
+A day at 250,000 machines is far more than 10 GB, and every entry of it must be applied. `--since` starts from the nearest base, which bounds a search by the store's size.
 A search over days would need an index of keys for each file, written by the archiver.
