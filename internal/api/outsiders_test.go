@@ -119,11 +119,16 @@ func TestOpenStreamsEndWithTheirJWTItsKeyOrItsName(t *testing.T) {
 			f.expect("renew", renew(), nil)
 			events := f.watch(f.clientWith(clientv3.Config{Token: token}, n), "/s/jwt:m-1/k")
 
+			ended := make(chan clientv3.WatchResponse, 1)
+			go func() { // the client drops an error that is not read within 250 ms
+				var last clientv3.WatchResponse
+				for last = range events { // it may first be told how far it got
+				}
+				ended <- last
+			}()
+
 			end(f)
-			var last clientv3.WatchResponse
-			for last = range events { // it may first be told how far it got
-			}
-			if last.Err() == nil || f.ctx.Err() != nil {
+			if last := <-ended; last.Err() == nil || f.ctx.Err() != nil {
 				t.Fatalf("the watch went on to %+v", last)
 			}
 			if renew() == nil || f.put(n, token, "/s/jwt:m-1/k") == nil {
