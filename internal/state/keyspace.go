@@ -195,6 +195,6 @@ func (k keyspace) storedRecords(from locator, visit func(v *version) (more bool,
 func store(b *backend.Batch, old, next *version, floor int64) {
 	var links [maxLinkBytes]byte
 	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
-	b.PutRecord(next.recordKey, record, old.at.revision)
+	b.PutRecord(next.recordKey, record, next.likelyLife(old))
 	b.PutWeighted(schema.IndexBucket, next.key, indexEntry, next.weight(), old.live())
 }

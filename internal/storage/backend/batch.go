@@ -109,11 +109,10 @@ func (b *Batch) previewed(bucket Bucket, key []byte) (change, bool) {
 // Put sets a key. The batch keeps both slices, which must never change again.
 func (b *Batch) Put(bucket Bucket, key, value []byte) { b.write(bucket, put(key, value)) }
 
-// PutRecord is Put for the bucket Records, with a hint of how long the record will live:
-// the revision of the one that it supersedes, or zero if it is likely to last.
-func (b *Batch) PutRecord(key, value []byte, replaces int64) {
+// PutRecord is Put for Records, with a hint of how many revisions the record will live for. Zero is very many.
+func (b *Batch) PutRecord(key, value []byte, life uint64) {
 	b.Put(Records, key, value)
-	b.upper.records[len(b.upper.records)-1].Replaces = uint64(replaces)
+	b.upper.records[len(b.upper.records)-1].Life = life
 }
 
 // PutWeighted is Put for an entry that Count counts, unless its weight is zero.

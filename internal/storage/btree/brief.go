@@ -2,11 +2,11 @@ package btree
 
 // Heartbeats die within seconds, and most other records live for minutes or days. In one extent, the first
 // leave holes that only copying the others gets back. So records that are likely to die soon have a heap of
-// their own, whose extents empty by themselves. The guess is that a record lives as long as the one that it
-// replaces did. Each file guesses for itself, and a wrong guess costs only copying.
+// their own, whose extents empty by themselves. Each file draws the line for itself,
+// and a wrong guess costs only copying. See journal/decisions/storage/brief-records.md.
 
 const (
-	// A record is brief if the last one lasted for fewer revisions than this share of the file's live records.
+	// A record is brief if it is to live for fewer revisions than this share of the file's live records.
 	briefShare = 1.0 / 3
 	// leastSorted bytes of records are worth two heaps. A lighter load has little to copy, and would get
 	// many small extents and two places to look for each record.
@@ -31,7 +31,7 @@ func (f *File) briefLife(records []Record) uint64 {
 
 // heap returns the one that a new record goes to.
 func (r *Record) heap(briefLife uint64) int {
-	if r.Replaces != 0 && r.ID.Major-r.Replaces < briefLife {
+	if r.Life != 0 && r.Life < briefLife {
 		return briefHeap
 	}
 	return recordHeap

@@ -37,8 +37,8 @@ type File struct {
 type Record struct {
 	ID   ID
 	Data []byte
-	// Replaces is the Major of the record that this one supersedes, or zero. It hints at how long this will live.
-	Replaces uint64
+	// Life is a guess at how far Major will have moved on when the record is superseded. Zero is very far.
+	Life uint64
 }
 
 // A Batch is what one commit changes. Each list is in order, and has a key or ID

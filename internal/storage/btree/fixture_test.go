@@ -131,7 +131,7 @@ func (f *fixture) batch() *Batch {
 	for _, id := range slices.SortedFunc(maps.Keys(f.records), ID.Compare) {
 		r := Record{ID: id, Data: f.records[id]}
 		if f.sorts && len(r.Data)%2 == 0 { // with no draw, so that a seed writes the same in each format
-			r.Replaces = id.Major
+			r.Life = 1
 		}
 		b.Records = append(b.Records, r)
 		if f.model.records[id] = f.records[id]; f.records[id] == nil {

@@ -57,7 +57,7 @@ func TestBriefRecordsLeaveNothingToCopy(t *testing.T) {
 			batch := f.batch()
 			for i, r := range batch.Records {
 				if r.ID.Major%2 == 0 {
-					batch.Records[i].Replaces = r.ID.Major - min(r.ID.Major, 2*heartbeats)
+					batch.Records[i].Life = 2 * heartbeats
 				}
 			}
 			next, err := f.file.Commit(batch)

@@ -9,11 +9,13 @@ which are dead 20 s later. The only way to get that room back was to copy the ob
 
 ## What was built
 
-A file of format 4 has two heaps of records. A record goes to the brief one if the record that it replaces lasted for fewer revisions than a third of the file's live records.
+A file of format 4 has two heaps of records. A record goes to the brief one if it is expected to live for fewer revisions than a third of the file's live records.
 Brief extents mostly empty by themselves, so the allowance of garbage goes to those that do not. The cleaner chooses among both by the same score.
 
 Each file guesses for itself. Records keep their IDs and bytes, so hashes and outlines do not notice. A lookup tries first the heap that is denser at that revision, and a scan merges the two.
 A flush of under 2 MB of records uses one heap, so a light load pays nothing.
+
+At first a record was expected to live as long as the one that it replaced.
 
 | A quarter of the size, flat out, with garbage of 73% of the live bytes. Copied for a write, in the last 4 million of 10 million | 1.5 million keys | 5 million, nearly all cold |
 |---|---|---|
@@ -25,6 +27,25 @@ A flush of under 2 MB of records uses one heap, so a light load pays nothing.
 | 1 | 308, 285 | |
 
 The line has a cliff on one side and a gentle slope on the other, so it was put at a third.
+
+## A better guess
+
+A file takes several times its keys in writes to settle, which is a quarter of an hour at full size. So a model of the records and the cleaner's rule, at a sixteenth of the size, ran for 27 writes to a key.
+It agreed with the engine to about a tenth where both ran. These are its settled bytes for a write, at 500,000 machines and 6 million keys, with garbage of 67% unless it says otherwise.
+
+| | Copied |
+|---|---|
+| One heap; with garbage of 35% | 432; 756 |
+| Two, by the last gap between the key's changes; with 35%; with 100% | 281; 532; 175 |
+| Two, by the mean gap since the key was created; with 85% | 224; 164 |
+| Two, by the key's true rate | 222 |
+| The mean, unless the last gap is under an eighth of it; a sixteenth | 262; 247 |
+| Three heaps, by the last gap; by the mean | 259; 186 |
+| Two by the last gap, and other scores for the cleaner: the emptiest first, cost and benefit, or longer memories of deaths | 272 to 303 |
+
+I had expected the score to matter, and it does not. The guess does: one gap between random changes says little, and the version and age that each header has give the mean for nothing.
+But a restore that raises the revision would make every key look idle for good. So **the mean counts, unless the last gap is under a thirty-second of it.**
+A third heap would save 40 B more, and was not built: each read of a recent record would have one more table to try.
 
 ## Garbage
 
