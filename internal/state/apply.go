@@ -75,7 +75,6 @@ type update struct {
 	effects *Effects
 	rules   schema.Rules
 	decoder *requestDecoder
-	draft   *Draft // may be nil, or another command's
 	caller  *auth.Principal
 	index   uint64
 	base    int64  // the revision before the one being written
@@ -88,6 +87,14 @@ type update struct {
 	expiring int64
 	// call is set for the transaction of [Contend].
 	call CallID
+
+	// req is the request, unless this is a job's step. sent stands for the value of its put, if it is a rewrite.
+	req  proto.Message
+	sent sentDifference
+	// drafts may be another command's. ownDraft is for a put that has none.
+	drafts   Drafts
+	ownDraft [1]Draft
+	bases    []newBase
 
 	wantReply  bool
 	replyReads bool    // the reply has something to be read from the file
@@ -121,7 +128,7 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func applyWithin(
-	limit int64, draft *Draft, b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects,
+	limit int64, drafts Drafts, b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects,
 ) (Result, error) {
 	rules, err := fx.rulesFor(b)
 	if err != nil {
@@ -129,7 +136,7 @@ func applyWithin(
 	}
 	w := workspaces.Get().(*workspace)
 	w.update = newUpdate(b, index, wantReply, fx)
-	w.rules, w.draft, w.countsDeleted = rules, draft, !rules.FreeDeletedKeys
+	w.rules, w.drafts, w.countsDeleted = rules, drafts, !rules.FreeDeletedKeys
 	w.limit, w.update.decoder = limit, &w.decoder
 	result, err := w.run(term, cmd)
 	if w.update = (update{}); result.unread == nil { // which keeps the request
@@ -268,6 +275,12 @@ func (u *update) request(e envelope, result *Result) error {
 func (u *update) carryOut(req proto.Message, e envelope, result *Result) (err error) {
 	if e.kind != kindCompact { // a timer's, which nobody waits for
 		u.effects.Writers.note(u.caller.Name())
+	}
+	u.req, u.sent = req, u.decoder.sent
+	if u.sent.present() {
+		if err := u.expandRewrite(solePut(&u.decoder.txn)); err != nil {
+			return err
+		}
 	}
 	if err := u.admitContender(req); err != nil {
 		return err

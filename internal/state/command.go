@@ -47,6 +47,8 @@ type envelope struct {
 	credential Credential
 	secret     []byte
 	body       []byte
+	// rewrite is in place of the body of a kindTxn that came as kindRewrite.
+	rewrite []byte
 }
 
 // seal encodes all of e but the body, leaving room for that.
@@ -116,7 +118,11 @@ func (c Command) unseal(withCredential bool) (envelope, error) {
 		e.credential = Server
 	}
 	e.secret = d.Bytes()
-	e.body = d.Rest
+	if e.kind == kindRewrite {
+		e.kind, e.rewrite = kindTxn, d.Rest
+	} else {
+		e.body = d.Rest
+	}
 	if d.Bad {
 		return envelope{}, schema.ErrMalformed
 	}
@@ -125,7 +131,7 @@ func (c Command) unseal(withCredential bool) (envelope, error) {
 
 func (e envelope) request() (proto.Message, error) {
 	req := e.kind.newRequest()
-	if req == nil || proto.Unmarshal(e.body, req) != nil {
+	if req == nil || e.rewrite != nil || proto.Unmarshal(e.body, req) != nil {
 		return nil, schema.ErrMalformed
 	}
 	return req, nil

@@ -20,6 +20,8 @@ type requestDecoder struct {
 	puts        recycled[putOperation]
 	ranges      recycled[rangeOperation]
 	deletions   recycled[deleteOperation]
+	// sent is in place of the put's value, if the command was a rewrite.
+	sent sentDifference
 }
 
 // recycled hands out the same values after each reset.
@@ -64,17 +66,22 @@ type (
 
 func (d *requestDecoder) decode(e *envelope) (proto.Message, error) {
 	if e.beginsJob {
+		d.sent = sentDifference{}
 		return e.jobRequest()
 	}
-	if req, ok := d.usual(e.kind, e.body); ok {
+	if req, ok := d.usual(e); ok {
 		return req, nil
 	}
 	return e.sharedRequest()
 }
 
-func (d *requestDecoder) usual(k kind, body []byte) (_ proto.Message, ok bool) {
+func (d *requestDecoder) usual(e *envelope) (_ proto.Message, ok bool) {
 	d.comparisons.used, d.puts.used, d.ranges.used, d.deletions.used = 0, 0, 0, 0
-	switch k {
+	d.sent = sentDifference{}
+	if e.rewrite != nil {
+		return &d.txn, d.decodeRewrite(e.rewrite)
+	}
+	switch body := e.body; e.kind {
 	case kindPut:
 		o := d.puts.next()
 		return &o.request, o.decode(body)

@@ -43,7 +43,7 @@ func TestTheDecoderAgreesWithProtobuf(t *testing.T) {
 				}
 			}
 			e := envelope{kind: requestKind(req), body: body}
-			got, ok := d.usual(e.kind, body)
+			got, ok := d.usual(&envelope{kind: e.kind, body: body})
 			if want, err := e.request(); ok && (err != nil || !proto.Equal(got, want)) || !ok && changes == 0 {
 				t.Fatalf("%x gives %v (%t), want %v (%v)", body, got, ok, want, err)
 			}

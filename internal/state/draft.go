@@ -2,79 +2,224 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/difference"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// A Draft is work on one put that can be done before its turn, beside the applier.
-// It decides nothing, so a command has the same outcome with its own draft, with another's and with none.
+// A Draft is the work on a put's value: expanding it if it came as a difference, and making its record.
+// That can be done before the put's turn, beside the applier, on a guess at the version that it will replace.
+// The applier checks the guess, and otherwise runs the same code itself. So a command has the same outcome,
+// to the byte, with its own drafts, with another's and with none.
 type Draft struct {
-	// key and value point into the command, and so tell it from any other.
-	key, value []byte
-	// room is the record, but for a header in its first headroom bytes.
-	room []byte
+	// key points into the command, and so tells the put from any other.
+	key   []byte
+	value []byte
+	// sent is set if the value came as a difference.
+	sent sentDifference
+	// basePlace is where a new base would go in the put's revision. It is zero if there is no such place.
+	basePlace uint32
+
+	// The rest is set by complete.
+	layout
+	// promising is set if the layout goes by the version after which it was made, and by how it may share.
+	promising bool
+	may       sharing
+	after     locator
+	// refusal is set in place of the layout if the difference does not fit.
+	refusal error
 }
 
-const (
-	// headroom holds the locator and header of all but a few versions.
-	headroom = 64
-	// MostDraftBytes is the longest value that gets a draft. It bounds the memory that reading ahead takes.
-	MostDraftBytes = 64 << 10
-)
+// Drafts are those of one command or more, in the order of their puts.
+type Drafts []Draft
 
-// solePut returns the put that is all that a request does if it succeeds, or nil.
-func solePut(req proto.Message) *pb.PutRequest {
-	if t, ok := req.(*pb.TxnRequest); ok && len(t.Success) == 1 {
-		return t.Success[0].GetRequestPut()
-	}
-	put, _ := req.(*pb.PutRequest)
-	return put
-}
+// MostDraftBytes is the longest command that is drafted ahead. It bounds the memory that reading ahead takes.
+const MostDraftBytes = 256 << 10
 
-func draftOf(put *pb.PutRequest) Draft {
-	if len(put.GetKey()) == 0 || put.IgnoreValue || len(put.Value) > MostDraftBytes {
-		return Draft{}
-	}
-	return Draft{key: put.Key, value: put.Value}
-}
-
-// Complete does the work of a draft that [Command.Foresee] has begun.
-func (d *Draft) Complete() {
-	if d.key == nil {
+// eachEvidentPut visits the puts of a request that succeeds, if it is evident how many changes that makes at most.
+// Each gets a place for a base after those.
+func eachEvidentPut(req proto.Message, visit func(put *pb.PutRequest, basePlace uint32)) {
+	if put, ok := req.(*pb.PutRequest); ok {
+		visit(put, 1)
 		return
 	}
-	var header [headroom]byte
-	d.room = bytes.Join([][]byte{header[:], d.key, d.value}, nil)
+	t, _ := req.(*pb.TxnRequest)
+	ops := t.GetSuccess()
+	manyChanges := func(op *pb.RequestOp) bool {
+		return op.GetRequestTxn() != nil || len(op.GetRequestDeleteRange().GetRangeEnd()) > 0
+	}
+	if len(ops) > MaxTxnOps || slices.ContainsFunc(ops, manyChanges) {
+		return
+	}
+	for i, op := range ops {
+		if put := op.GetRequestPut(); put != nil {
+			visit(put, uint32(len(ops)+i))
+		}
+	}
 }
 
-func (d *Draft) isFor(put *pb.PutRequest) bool {
-	return d != nil && d.key != nil && &d.key[0] == &put.Key[0]
+// begin adds drafts for a request's puts.
+func (ds Drafts) begin(req proto.Message, sent sentDifference) Drafts {
+	eachEvidentPut(req, func(put *pb.PutRequest, basePlace uint32) {
+		if len(put.Key) > 0 && !put.IgnoreValue {
+			ds = append(ds, Draft{key: put.Key, value: put.Value, sent: sent, basePlace: basePlace})
+		}
+	})
+	return ds
 }
 
-// takeRoom gives the room away once: a batch that is dropped may have left pointers into it.
-func (d *Draft) takeRoom() []byte {
-	room := d.room
-	d.room = nil
-	return room
+// Complete does the work of drafts that [Command.Foresee] has begun, while the view made a preview.
+// One that fails is left to the applier, which reports the error.
+func (ds Drafts) Complete(view *backend.View, p *backend.Preview) {
+	rules, err := schema.RulesOf(view)
+	if err != nil {
+		return
+	}
+	k := keyspaceOf(view)
+	for i := range ds {
+		d := &ds[i]
+		entry, err := view.Previewed(p, schema.IndexBucket, d.key)
+		var old version
+		if entry != nil {
+			err = old.decodeIndexEntry(d.key, entry)
+		}
+		if err != nil || d.sent.present() && !d.sent.isFrom(&old) {
+			continue
+		}
+		may := shareLater
+		if rules.Differences && old.recentAt(k.revision) {
+			may = shareNow
+		}
+		_ = d.complete(k, &old, may)
+	}
 }
 
-// ApplyShort is the function [ApplyShort], with less left to do if d is the command's. d may be nil.
-func (d *Draft) ApplyShort(
+// complete makes the layout for a put that replaces old.
+func (d *Draft) complete(k keyspace, old *version, may sharing) (err error) {
+	d.layout, d.refusal, d.after, d.may = layout{}, nil, old.at, may
+	d.promising = d.sent.present() || difference.Promising(d.value)
+	if !d.promising {
+		d.room = roomFor(d.key, d.value)
+		return nil
+	}
+	p := borrowPredecessor(old)
+	defer p.release()
+	if d.sent.present() {
+		if err := p.fetch(k); err != nil {
+			return err
+		}
+		d.value, d.refusal = d.sent.expand(p.value)
+		if d.refusal != nil {
+			return nil
+		}
+	}
+	d.layout, err = p.layOut(k, d, may)
+	if d.form == recordDifference && !d.sent.present() { // its event must not hold on to the command
+		d.value = bytes.Clone(d.value)
+	}
+	return err
+}
+
+// findDraft returns a put's, or nil.
+func (u *update) findDraft(put *pb.PutRequest) *Draft {
+	for i := range u.drafts {
+		if &u.drafts[i].key[0] == &put.Key[0] {
+			u.drafts = u.drafts[i:]
+			return &u.drafts[0]
+		}
+	}
+	return nil
+}
+
+// beginDraft makes one for a put that has none.
+func (u *update) beginDraft(put *pb.PutRequest, value []byte) *Draft {
+	u.ownDraft[0] = Draft{key: put.Key, value: value, sent: u.sent}
+	d := &u.ownDraft[0]
+	eachEvidentPut(u.req, func(evident *pb.PutRequest, basePlace uint32) {
+		if evident == put {
+			d.basePlace = basePlace
+		}
+	})
+	return d
+}
+
+// settleDraft completes a draft, unless that has been done on the right guess.
+func (u *update) settleDraft(d *Draft, old *version) error {
+	done := d.room != nil || d.refusal != nil
+	if done && !d.promising {
+		return nil
+	}
+	may := u.sharingOf(d, old)
+	if done && d.after == old.at && d.may == may {
+		return nil
+	}
+	return d.complete(u.keyspace, old, may)
+}
+
+func (u *update) sharingOf(d *Draft, old *version) sharing {
+	switch {
+	case !u.rules.Differences:
+		return shareLater
+	case u.job != nil, u.caller.MayRead(d.key, nil) != nil: // a job's steps have no caller
+		return shareNever
+	case d.basePlace == 0, !old.recentAt(u.base):
+		return shareLater
+	}
+	return shareNow
+}
+
+// layOut returns how to store the version that a put makes.
+func (u *update) layOut(put *pb.PutRequest, old, next *version) (layout, error) {
+	d := u.findDraft(put)
+	if d == nil {
+		if !difference.Promising(next.value) {
+			return layout{}, nil
+		}
+		d = u.beginDraft(put, next.value)
+	}
+	if err := u.settleDraft(d, old); err != nil {
+		return layout{}, err
+	}
+	// It is used only once: a batch that is dropped may have left pointers into its room.
+	l := d.layout
+	d.layout, next.value = layout{}, d.value
+	if l.newBase != nil {
+		u.bases = append(u.bases, newBase{d.basePlace, l.newBase})
+	}
+	return l, nil
+}
+
+// A newBase waits for the end of its revision's changes, since records are written in order.
+type newBase struct {
+	place  uint32
+	record []byte
+}
+
+func (u *update) storeBases() {
+	for _, base := range u.bases {
+		u.batch.Put(schema.RecordBucket, locator{u.revision, base.place}.key(), base.record)
+	}
+}
+
+// ApplyShort is the function [ApplyShort], with less left to do if these are the command's drafts.
+func (ds Drafts) ApplyShort(
 	b *backend.Batch, index, term uint64, cmd Command, wantReply bool, fx *Effects,
 ) (Result, error) {
-	return applyWithin(LongWork, d, b, index, term, cmd, wantReply, fx)
+	return applyWithin(LongWork, ds, b, index, term, cmd, wantReply, fx)
 }
 
-// Prefetch asks for the memory that applying a command with its draft will read. d may be nil.
-func (d *Draft) Prefetch(c Command) {
-	if d == nil || d.room == nil {
+// Prefetch asks for the memory that applying a command with its drafts will read first.
+func (ds Drafts) Prefetch(c Command) {
+	if len(ds) == 0 || ds[0].room == nil {
 		c.prefetch()
 		return
 	}
 	c.PrefetchKeys()
-	memory.PrefetchBytes(d.room[:headroom+len(d.key)])
+	memory.PrefetchBytes(ds[0].room[:headroom+len(ds[0].key)])
 }

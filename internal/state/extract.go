@@ -101,7 +101,7 @@ func (x Extract) Since(ctx context.Context, have Milestone) error {
 // eachChange visits the changes after a revision that a read or a watcher can reach, oldest first.
 func (x Extract) eachChange(ctx context.Context, after int64, visit func(*version) error) error {
 	q := query{keyspace: keyspaceOf(x.View), ctx: ctx}
-	q.window = new(backend.Window)
+	q.window = new(window)
 	job, err := loadJobCursor(x.View)
 	if err != nil {
 		return err
@@ -161,7 +161,7 @@ func (k keyspace) eachVersion(v *version, after int64, visit func(locator)) erro
 		if previous.revision <= after || previous.revision < k.floor && (v.at.revision <= k.floor || v.number == 1) {
 			break
 		}
-		if err := k.read(v, previous.key()); err != nil {
+		if err := k.readRecord(v, previous.key()); err != nil {
 			return err
 		}
 	}
@@ -171,7 +171,7 @@ func (k keyspace) eachVersion(v *version, after int64, visit func(locator)) erro
 // HashWithin digests the common entries and the live keys of a set. At one index, a partial file and a whole one agree on it.
 func HashWithin(ctx context.Context, r backend.Reader, held schema.SpanSet) (uint64, error) {
 	h := hasher{query: &query{keyspace: keyspaceOf(r), ctx: ctx}, digest: xxhash.New()}
-	h.window = new(backend.Window)
+	h.window = new(window)
 	h.add(nil, nil, h.revision, h.floor)
 	turn := cores.Turn{Rank: cores.Deferrable}
 	err := eachCommon(r, func(e CommonEntry) error {

@@ -8,18 +8,18 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// Foresee names the single keys that applying a usual write may look up, and begins its draft.
+// Foresee names the single keys that applying a usual write may look up, and begins its drafts.
 // It is only a hint, and needs no state.
-func (c Command) Foresee(p *backend.Preview) (d Draft) {
+func (c Command) Foresee(p *backend.Preview, drafts Drafts) Drafts {
 	e, err := c.openBody()
 	if err != nil {
-		return d
+		return drafts
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	req, ok := w.decoder.usual(e.kind, e.body)
+	req, ok := w.decoder.usual(&e)
 	if !ok {
-		return d
+		return drafts
 	}
 	switch req := req.(type) {
 	case *pb.PutRequest:
@@ -39,7 +39,10 @@ func (c Command) Foresee(p *backend.Preview) (d Draft) {
 			return true
 		})
 	}
-	return draftOf(solePut(req))
+	if len(c) > MostDraftBytes {
+		return drafts
+	}
+	return drafts.begin(req, w.decoder.sent)
 }
 
 // PrefetchKeys asks for the memory that Foresee will read: a usual write's keys are before and after its value.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,8 +15,24 @@ import (
 type Event struct {
 	*mvccpb.Event
 	previous locator
+	// skimmed is set if [Skim] has lent it.
+	skimmed *skimmed
+	undo    *undo
 	// Place orders the events of one revision, in every file. It is zero in one that came from a peer.
 	Place uint32
+}
+
+// An undo gives a put's previous version from the put itself. The applier had that at hand, and it saves two reads.
+type undo struct {
+	lease      int64
+	difference []byte
+}
+
+// undone makes v the version before an event that has an undo. Its value goes into a window, unless that is nil.
+func (e Event) undone(v *version, w *window) error {
+	kv := e.Kv
+	*v = version{key: kv.Key, at: e.previous, number: kv.Version - 1, created: kv.CreateRevision, lease: e.undo.lease}
+	return v.setValue(kv.Value, e.undo.difference, w)
 }
 
 // newEvent describes v, sharing its key and value.
@@ -43,20 +61,58 @@ func History(r backend.Reader, from, end int64, visit func(Event) bool) error {
 	return history(r, locator{revision: from}, end, visit)
 }
 
+// Skim is History for a visitor that passes over most events. One may lack its value until an [EventEncoder] takes it,
+// since a value that is stored as a difference takes a read of its own.
+func Skim(r backend.Reader, from, end int64, visit func(Event) bool) error {
+	return skimHistory(r, locator{revision: from}, end, func(e Event) (bool, error) { return visit(e), nil })
+}
+
+// skimmed is where a lent event comes from.
+type skimmed struct {
+	keyspace
+	version *version
+}
+
+// complete gives an event its value, if it lacks that.
+func (e Event) complete() error {
+	s := e.skimmed
+	if s == nil || s.version.loaded {
+		return nil
+	}
+	err := s.expand(s.version)
+	s.version.describe(e.Kv)
+	return err
+}
+
 // RestOfRevision is History for the events of one revision, from a place on.
 func RestOfRevision(r backend.Reader, revision int64, place uint32, visit func(Event) bool) error {
 	return history(r, locator{revision, place}, revision+1, visit)
 }
 
 func history(r backend.Reader, from locator, end int64, visit func(Event) bool) error {
+	return skimHistory(r, from, end, func(e Event) (bool, error) {
+		if err := e.complete(); err != nil {
+			return false, err
+		}
+		return visit(e), nil
+	})
+}
+
+func skimHistory(r backend.Reader, from locator, end int64, visit func(Event) (more bool, err error)) error {
 	k := keyspaceOf(r)
 	if from.revision < k.floor {
 		return rpctypes.ErrGRPCCompacted
 	}
 	lent := newEvent(&version{}, locator{})
-	return k.records(locator{max(from.revision, 0), from.sub}, func(v *version) (bool, error) {
+	k.window = new(window)
+	lent.skimmed = &skimmed{keyspace: k}
+	return k.skim(locator{max(from.revision, 0), from.sub}, func(v *version) (bool, error) {
+		if v.at.revision >= end {
+			return false, nil
+		}
 		lent.describe(v, v.previous())
-		return v.at.revision < end && visit(lent), nil
+		lent.skimmed.version = v
+		return visit(lent)
 	})
 }
 
@@ -76,6 +132,8 @@ func (k keyspace) readPrevious(v *version, e Event, scratch []byte) (err error) 
 	switch before := e.Kv.ModRevision - 1; {
 	case e.IsCreate() || before < k.floor:
 		*v = version{}
+	case e.undo != nil:
+		err = e.undone(v, k.window)
 	case e.previous.revision != 0 && e.previous.revision <= before:
 		err = k.read(v, e.previous.append(scratch))
 	default:
@@ -99,13 +157,14 @@ type EventEncoder struct {
 	now, previous version
 	size          int
 
-	window  backend.Window // holds previous
+	window  window // holds previous
 	scratch [locatorBytes]byte
 }
 
 // Measure takes an event, with what [Previous] gives if r is not nil, and returns how many bytes Append will add.
 func (c *EventEncoder) Measure(e Event, r backend.Reader) (size int, err error) {
 	const tag = 1
+	unread := e.complete()
 	kv := e.Kv
 	c.now = version{key: kv.Key, at: locator{revision: kv.ModRevision}, number: kv.Version, created: kv.CreateRevision, lease: kv.Lease, value: kv.Value}
 	c.kind, c.previous.number, c.size = e.Type, 0, tag+protowire.SizeBytes(keyValueSize(&c.now, len(kv.Value)))
@@ -122,7 +181,7 @@ func (c *EventEncoder) Measure(e Event, r backend.Reader) (size int, err error) 
 	if c.previous.live() {
 		c.size += tag + protowire.SizeBytes(keyValueSize(&c.previous, len(c.previous.value)))
 	}
-	return tag + protowire.SizeBytes(c.size), err
+	return tag + protowire.SizeBytes(c.size), cmp.Or(unread, err)
 }
 
 // Append adds the event that was measured last, which must still be valid.

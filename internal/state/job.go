@@ -47,7 +47,8 @@ func (c Command) MayBeJob() bool {
 
 // WaitsForJob reports whether the command could change what a job has read or been allowed.
 func (c Command) WaitsForJob() bool {
-	return c.MayBeJob() || c.Compacts() || c.limitsWrites() || c.kind() == kindWithdraw || c.kind().editsAccounts()
+	k := c.kind()
+	return c.MayBeJob() || c.Compacts() || c.limitsWrites() || k == kindRewrite || k == kindWithdraw || k.editsAccounts()
 }
 
 // limitsWrites reports whether the command is an alarm or a quota.

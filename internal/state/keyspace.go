@@ -19,7 +19,7 @@ type keyspace struct {
 	// countsDeleted is set for a write whose rules make it visit every deleted key of a range.
 	countsDeleted bool
 	// window, if set, is memory for records. Each one that is read then ends the use of the last.
-	window *backend.Window
+	window *window
 }
 
 func keyspaceOf(r backend.Reader) keyspace {
@@ -96,15 +96,24 @@ func (k keyspace) rewind(v *version, revision int64) error {
 			}
 			link = v.previous()
 		}
-		if err := k.read(v, link.key()); err != nil {
+		if err := k.readRecord(v, link.key()); err != nil {
 			return err
 		}
 	}
-	return nil
+	return k.expand(v)
 }
 
+// read loads the version that a record has.
 func (k keyspace) read(v *version, recordKey []byte) error {
-	record, err := k.r.Record(recordKey, k.window)
+	if err := k.readRecord(v, recordKey); err != nil {
+		return err
+	}
+	return k.expand(v)
+}
+
+// readRecord is read for a caller that may not need the value.
+func (k keyspace) readRecord(v *version, recordKey []byte) error {
+	record, err := k.r.Record(recordKey, k.window.records())
 	if err != nil {
 		return err
 	}
@@ -166,6 +175,17 @@ func (k keyspace) mayPassDeleted(index backend.Counter, revision int64) bool {
 
 // records visits the changes from a locator to the end of the newest revision, oldest first. Each is valid only during its visit.
 func (k keyspace) records(from locator, visit func(v *version) (more bool, err error)) error {
+	k.window = new(window)
+	return k.skim(from, func(v *version) (bool, error) {
+		if err := k.expand(v); err != nil {
+			return false, err
+		}
+		return visit(v)
+	})
+}
+
+// skim is records for a visitor that needs few values, and expands those itself.
+func (k keyspace) skim(from locator, visit func(v *version) (more bool, err error)) error {
 	more := true
 	err := k.storedRecords(from, func(v *version) (_ bool, err error) {
 		if more = v.at.revision <= k.revision; more {
@@ -179,12 +199,15 @@ func (k keyspace) records(from locator, visit func(v *version) (more bool, err e
 	return k.unwritten(from, visit)
 }
 
-// storedRecords is records for exactly what the file holds, which differs during a job.
+// storedRecords is skim for exactly what the file holds, which differs during a job.
 func (k keyspace) storedRecords(from locator, visit func(v *version) (more bool, err error)) error {
 	var v version
 	return schema.Scan(k.r, schema.RecordBucket, schema.Span{From: from.key()}, func(key, record []byte) (bool, error) {
 		if err := v.decodeRecord(key, record); err != nil {
 			return false, err
+		}
+		if v.form == recordBase {
+			return true, nil
 		}
 		return visit(&v)
 	})
@@ -192,9 +215,13 @@ func (k keyspace) storedRecords(from locator, visit func(v *version) (more bool,
 
 // store writes next as the version after old.
 // Afterwards next's key and value are the batch's immutable copies.
-func store(b *backend.Batch, old, next *version, floor int64) {
+func store(b *backend.Batch, old, next *version, floor int64) { layout{}.store(b, old, next, floor) }
+
+// store is the function of that name for a layout other than the zero one, which stores next whole.
+func (l layout) store(b *backend.Batch, old, next *version, floor int64) {
+	next.form, next.endsBase = l.form, old.form == recordDifference && !l.keepsBase
 	var links [maxLinkBytes]byte
-	indexEntry, record := next.encode(old.appendSuccessorLinks(links[:0], next.at.revision, floor))
+	indexEntry, record := next.encodeIn(l.room, old.appendSuccessorLinks(links[:0], next.at.revision, floor))
 	b.PutRecord(next.recordKey, record, next.likelyLife(old))
 	b.PutWeighted(schema.IndexBucket, next.key, indexEntry, next.weight(), old.live())
 }

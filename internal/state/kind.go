@@ -74,6 +74,7 @@ const (
 	kindPromiseLeases kind = 130
 	kindRetireSecret  kind = 126
 	kindEnrolDisk     kind = 150 // kindEnrol, with the ID of the read replica's disk
+	kindRewrite       kind = 160 // a kindTxn that swaps one value, and has only the difference
 
 	kindChangeRule kind = 180
 	kindListRules  kind = 181
@@ -155,6 +156,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindChangeRule:     {},
 	kindListRules:      {&ruleListRequest{}, &ruleListResponse{}},
 	kindExtendedTxn:    {}, // opened as kindTxn
+	kindRewrite:        {}, // opened as kindTxn
 }
 
 var requestKinds, replyKinds = func() (requests, replies map[reflect.Type]kind) {

@@ -15,7 +15,11 @@ const deepestNesting = 1000
 
 // sharedRequest is request, but the request's bytes may point into the command.
 func (e envelope) sharedRequest() (proto.Message, error) {
-	if e.kind == kindTxn {
+	if e.rewrite != nil { // which has no value yet
+		if req, ok := new(requestDecoder).usual(&e); ok {
+			return req, nil
+		}
+	} else if e.kind == kindTxn {
 		if t := new(pb.TxnRequest); decodeNested(e.body, t, deepestNesting) {
 			return t, nil
 		}

@@ -15,7 +15,7 @@ type KeyReply struct {
 	kv     mvccpb.KeyValue
 	kvs    [1]*mvccpb.KeyValue
 	room   []byte
-	window backend.Window
+	window window
 	// The rest is for a list.
 	found []sizedVersion
 	keys  []byte
@@ -39,10 +39,11 @@ func (a *KeyReply) Query(r backend.Reader, c Credential, req *pb.RangeRequest) (
 }
 
 func (a *KeyReply) reset() {
-	if *a = (KeyReply{room: a.room, found: a.found[:0], keys: a.keys[:0]}); a.room == nil {
+	*a = KeyReply{room: a.room, window: window{value: a.window.value}, found: a.found[:0], keys: a.keys[:0]}
+	if a.room == nil {
 		a.room = make([]byte, keyReplyRoom)
 	}
-	a.window = backend.NewWindow(a.room)
+	a.window.Window = backend.NewWindow(a.room)
 }
 
 func (k keyspace) rangeOne(req *pb.RangeRequest) (*pb.RangeResponse, error) {

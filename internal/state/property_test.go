@@ -30,6 +30,7 @@ func TestAgainstModel(t *testing.T) {
 			"delete":  func(t *rapid.T) { w.write(t, w.delete(t)) },
 			"txn":     func(t *rapid.T) { w.write(t, w.txn(t, 2)) },
 			"burst":   w.burst,
+			"rewrite": w.rewrite,
 			"compact": func(t *rapid.T) { w.write(t, compact(max(w.someRevision(t), 1))) },
 			"lease":   w.lease,
 			"read":    w.read,
@@ -175,6 +176,19 @@ func (w *world) burst(t *rapid.T) {
 	}
 }
 
+// rewrite gives one key values that resemble each other, and so are stored as differences.
+func (w *world) rewrite(t *rapid.T) {
+	key := someKey.Draw(t, "key")
+	for range rapid.IntRange(1, 6).Draw(t, "writes") {
+		req := w.put(t)
+		req.Key = key
+		if !req.IgnoreValue {
+			req.Value = someDocument.Draw(t, "value")
+		}
+		w.write(t, req)
+	}
+}
+
 func (w *world) lease(t *rapid.T) {
 	ids := rapid.SliceOfN(someLease, 1, 3).Draw(t, "leases")
 	switch rapid.IntRange(0, 5).Draw(t, "what") {
@@ -298,6 +312,6 @@ func (w *world) checkSweptFile(t *rapid.T) {
 	}
 	w.prompt.awaitSweep()
 	w.prompt.flush()
-	same(t, "records", w.prompt.entries(schema.RecordBucket), records)
+	same(t, "records", w.prompt.entries(schema.RecordBucket), records+len(w.prompt.usedBases()))
 	same(t, "index entries", w.prompt.entries(schema.IndexBucket), len(indexed))
 }

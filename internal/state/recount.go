@@ -100,7 +100,7 @@ func (k keyspace) deletedBy(revision int64, r run, s schema.Span) (_ int64, err 
 	keysBefore := func(key []byte) int {
 		return sort.Search(length, func(i int) bool {
 			var v version
-			err = cmp.Or(err, k.read(&v, locator{revision, r.first + uint32(i)}.key()))
+			err = cmp.Or(err, k.readRecord(&v, locator{revision, r.first + uint32(i)}.key()))
 			return bytes.Compare(v.key, key) >= 0
 		})
 	}

@@ -142,7 +142,7 @@ func (u *update) carryOutOnce(req proto.Message, e envelope, result *Result) err
 	// What is stored must not depend on whether this replica wants the reply. These have the outcome left in the result.
 	u.wantReply, u.replyReads = true, true
 	err = u.carryOut(req, e, result)
-	if errors.Is(err, ErrBehindJob) || err != nil && !isRefusal(err) {
+	if errors.Is(err, ErrBehindJob) || errors.Is(err, ErrOtherValue) || err != nil && !isRefusal(err) {
 		return err // the command is applied anew
 	}
 	slot{number: id.Number, index: u.index, kind: e.kind}.store(u.batch, key, result, u.revision, err)

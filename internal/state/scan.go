@@ -102,7 +102,7 @@ type Room struct {
 // Scan reads the piece at a cursor. The first is authorised against r.
 func (qr *Querier) Scan(ctx context.Context, r backend.Counter, c Credential, req *pb.RangeRequest, at Cursor, room Room) (Piece, error) {
 	s := scanner{query: query{ctx: ctx, keyspace: keyspaceOf(r), lists: &qr.lists}, index: r, req: req, Cursor: at}
-	s.window = new(backend.NewWindow(room.Record))
+	s.window = &window{Window: backend.NewWindow(room.Record)}
 	first := at.Revision == 0
 	if first {
 		if err := s.begin(c); err != nil {

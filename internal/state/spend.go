@@ -14,7 +14,7 @@ func DeletionsAtFloor(r backend.Reader) (found bool, err error) {
 	if k.floor < k.revision {
 		return false, nil
 	}
-	err = k.records(locator{revision: k.floor}, func(v *version) (bool, error) {
+	err = k.skim(locator{revision: k.floor}, func(v *version) (bool, error) {
 		found = !v.live()
 		return !found, nil
 	})

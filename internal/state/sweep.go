@@ -66,7 +66,7 @@ func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 	var g garbage
 	from, records, size := cursor.next, 0, 0
 	cursor.next = locator{revision: k.floor + 1}
-	err = k.records(from, func(v *version) (bool, error) {
+	err = k.skim(from, func(v *version) (bool, error) {
 		if v.at.revision > k.floor {
 			return false, nil
 		}
@@ -74,7 +74,7 @@ func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 			cursor.next = v.at
 			return false, nil
 		}
-		records, size = records+1, size+v.size()
+		records, size = records+1, size+len(v.key)+len(v.value)+len(v.difference)
 		return true, g.add(k, v)
 	})
 	if err != nil {
@@ -99,13 +99,26 @@ func Unswept(view *backend.View, visit func(revision, frees int64) bool) error {
 	if err != nil {
 		return err
 	}
-	return k.records(cursor.next, func(v *version) (bool, error) {
-		frees, err := view.StoredBytes(v.previous().key())
-		if !v.live() {
-			frees += v.size() + len(v.links)
-		}
+	return k.skim(cursor.next, func(v *version) (bool, error) {
+		frees, err := k.freedBy(view, v)
 		return err == nil && visit(v.at.revision, int64(frees)), err
 	})
+}
+
+func (k keyspace) freedBy(view *backend.View, v *version) (int, error) {
+	frees, err := view.StoredBytes(v.previous().key())
+	if !v.live() {
+		frees += v.size() + len(v.links)
+	}
+	if err != nil || !v.endsBase {
+		return frees, err
+	}
+	base, err := k.endedBase(v)
+	if err != nil {
+		return 0, err
+	}
+	baseBytes, err := view.StoredBytes(base.key())
+	return frees + baseBytes, err
 }
 
 // compacted reports whether no read can reach a record: it is below the floor,
@@ -126,6 +139,13 @@ type garbage struct {
 func (g *garbage) add(k keyspace, v *version) error {
 	if previous := v.previous(); previous.revision != 0 && previous.revision < k.floor {
 		g.records = append(g.records, previous)
+		base, err := k.endedBase(v)
+		if err != nil {
+			return err
+		}
+		if base != (locator{}) {
+			g.records = append(g.records, base)
+		}
 	}
 	if v.live() || v.at.revision == k.floor {
 		return nil

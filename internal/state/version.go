@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/swapline/swapline/internal/difference"
 	"github.com/swapline/swapline/internal/state/schema"
 )
 
@@ -60,10 +61,14 @@ type version struct {
 	links []byte
 	// value is set once loaded is; until then recordKey says where it is.
 	value     []byte
-	loaded    bool
 	recordKey []byte
-	// room, if set, is new memory that ends in the key and the value: see [Draft].
-	room []byte
+	loaded    bool
+
+	// The rest is how it is stored: see form.go.
+	form     recordForm
+	endsBase bool
+	// difference is in place of the value from the reading of a recordDifference, until that is expanded.
+	difference []byte
 }
 
 func (v *version) live() bool { return v.number != 0 }
@@ -137,26 +142,44 @@ func (v *version) appendSuccessorLinks(b []byte, revision, floor int64) []byte {
 // returns the two stored values, which overlap: the index entry is locator and
 // header, and the record is all but the locator.
 // It points v's key, value and record key into the buffer.
-func (v *version) encode(links []byte) (indexEntry, record []byte) {
-	var scratch [locatorBytes + 5*binary.MaxVarintLen64 + maxLinkBytes]byte
-	head := schema.AppendInt(v.at.append(scratch[:0]), v.number)
-	if v.live() {
-		head = schema.AppendInt(schema.AppendInt(head, v.at.revision-v.created), v.lease)
-	}
-	head = schema.AppendBytes(head, links)
+func (v *version) encode(links []byte) (indexEntry, record []byte) { return v.encodeIn(nil, links) }
+
+// encodeIn is encode into the room of a layout, if there is one. The value of a difference stays where it is.
+func (v *version) encodeIn(room, links []byte) (indexEntry, record []byte) {
+	var scratch [locatorBytes + 6*binary.MaxVarintLen64 + maxLinkBytes]byte
+	head := v.appendHeader(v.at.append(scratch[:0]), links)
 	indexEnd := len(head)
+	if v.form != recordWhole || v.endsBase {
+		head = append(head, v.formByte())
+		indexEnd = len(head)
+		head = append(head, afterForm...)
+	}
 	head = schema.AppendInt(head, int64(len(v.key)))
 
-	keyEnd := len(head) + len(v.key)
-	b := v.room
-	if spare := len(b) - keyEnd - len(v.value); spare >= 0 {
-		b = b[spare:]
-		copy(b, head)
-	} else {
+	var b []byte
+	switch {
+	case room == nil:
 		b = bytes.Join([][]byte{head, v.key, v.value}, nil) // which clears no memory first
+	case len(head) > headroom:
+		b = bytes.Join([][]byte{head, room[headroom:]}, nil)
+	default:
+		b = room[headroom-len(head):]
+		copy(b, head)
 	}
-	v.recordKey, v.key, v.value = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd], slices.Clip(b[keyEnd:])
+	keyEnd := len(head) + len(v.key)
+	v.recordKey, v.key = b[:locatorBytes:locatorBytes], b[len(head):keyEnd:keyEnd]
+	if v.form != recordDifference {
+		v.value = slices.Clip(b[keyEnd:])
+	}
 	return b[:indexEnd:indexEnd], b[locatorBytes:]
+}
+
+func (v *version) appendHeader(b, links []byte) []byte {
+	b = schema.AppendInt(b, v.number)
+	if v.live() {
+		b = schema.AppendInt(schema.AppendInt(b, v.at.revision-v.created), v.lease)
+	}
+	return schema.AppendBytes(b, links)
 }
 
 func (v *version) decodeHeader(d *schema.Decoder) {
@@ -173,12 +196,17 @@ func (v *version) decodeIndexEntry(key, entry []byte) error {
 	}
 	*v = version{key: key, at: decodeLocator(entry), recordKey: entry[:locatorBytes]}
 	d := schema.Decoder{Rest: entry[locatorBytes:]}
-	if v.decodeHeader(&d); d.Bad {
+	v.decodeHeader(&d)
+	if len(d.Rest) > 0 {
+		v.decodeForm(&d)
+	}
+	if d.Bad {
 		return schema.Damaged("malformed index entry")
 	}
 	return nil
 }
 
+// decodeRecord leaves v not loaded if its value is stored as a difference: see [keyspace.expand].
 func (v *version) decodeRecord(recordKey, record []byte) error {
 	if len(recordKey) != locatorBytes {
 		return schema.Damaged("malformed record key")
@@ -186,8 +214,16 @@ func (v *version) decodeRecord(recordKey, record []byte) error {
 	*v = version{at: decodeLocator(recordKey), recordKey: recordKey, loaded: true}
 	d := schema.Decoder{Rest: record}
 	v.decodeHeader(&d)
+	if len(d.Rest) > len(afterForm) && d.Rest[0]&formMark != 0 && string(d.Rest[1:][:len(afterForm)]) == afterForm {
+		v.decodeForm(&d)
+		d.Take(uint64(len(afterForm)))
+	}
 	v.key = d.Bytes()
-	v.value = d.Rest
+	if v.form == recordDifference {
+		v.difference, v.loaded = d.Rest, false
+	} else {
+		v.value = d.Rest
+	}
 	if d.Bad {
 		return schema.Damaged("missing or malformed record")
 	}
@@ -203,9 +239,16 @@ func (v *version) describe(kv *mvccpb.KeyValue) {
 	kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease = v.created, v.at.revision, v.number, v.lease
 }
 
-func (v *version) size() int { return len(v.key) + len(v.value) }
+// size returns the bytes of the key and the whole value, once the record has been read.
+func (v *version) size() int {
+	if v.difference == nil {
+		return len(v.key) + len(v.value)
+	}
+	_, encoded := v.base()
+	return len(v.key) + difference.Length(encoded)
+}
 
-// weight is what the index counts for a version whose value is loaded: its bytes, or zero for a deletion.
+// weight is what the index counts for a version whose record has been read: its size, or zero for a deletion.
 func (v *version) weight() uint32 {
 	if !v.live() {
 		return 0

@@ -3,10 +3,12 @@
 package crashtest
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	// revision. So a write that is applied twice, in part or never leaves a trace.
 	counterKey  = "counter"
 	writePrefix = "write/"
+	// heartbeatKey is rewritten by itself, with values that are sent and stored as differences.
+	heartbeatKey = "heartbeat"
 
 	valueBytes   = 8 << 10 // many sectors, and a new log segment every few dozen writes
 	writeRest    = 10 * time.Millisecond
@@ -56,13 +60,41 @@ func put(key string, value []byte) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
 }
 
+// heartbeat returns the value of a version of heartbeatKey. Every eighth needs a new base.
+func heartbeat(version int64) []byte {
+	return fmt.Appendf(nil, "%s%d%s", strings.Repeat(fmt.Sprint("era ", version/8, ";"), 50), version, heartbeatKey)
+}
+
+// beat tries once to write the next version of heartbeatKey. It panics if the last has a wrong value.
+func beat(ctx context.Context, n *cluster.Node) {
+	kv := pb.NewKVClient(n.Conn())
+	reply, err := kv.Range(ctx, &pb.RangeRequest{Key: []byte(heartbeatKey), Serializable: true})
+	if err != nil {
+		return
+	}
+	last := new(mvccpb.KeyValue)
+	if len(reply.Kvs) > 0 {
+		last = reply.Kvs[0]
+	}
+	if last.Version > 0 && !bytes.Equal(last.Value, heartbeat(last.Version)) {
+		panic(fmt.Sprintf("%s has %q as version %d", n.Name, last.Value, last.Version))
+	}
+	unchanged := &pb.Compare_ModRevision{ModRevision: last.ModRevision}
+	_, _ = kv.Txn(ctx, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte(heartbeatKey), Target: pb.Compare_MOD, TargetUnion: unchanged}},
+		Success: []*pb.RequestOp{put(heartbeatKey, heartbeat(last.Version+1))},
+	})
+}
+
 // keepWriting writes through one node, and compacts, until ctx ends.
 func (l *ledger) keepWriting(ctx context.Context, n *cluster.Node) {
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, writeTimeout)
-		if revision, err := l.write(attempt, n, valueBytes); err == nil && revision%compactEvery == 0 {
-			_, _ = pb.NewKVClient(n.Conn()).Compact(attempt, &pb.CompactionRequest{Revision: revision - compactEvery/2})
+		revision, err := l.write(attempt, n, valueBytes)
+		if rounds := revision / 2; err == nil && rounds%compactEvery == 0 { // each has a heartbeat too
+			_, _ = pb.NewKVClient(n.Conn()).Compact(attempt, &pb.CompactionRequest{Revision: revision - compactEvery})
 		}
+		beat(attempt, n)
 		cancel()
 		time.Sleep(writeRest)
 	}
@@ -84,8 +116,10 @@ func checkState(state *pb.RangeResponse, acknowledged map[string]int64) error {
 		byKey[string(kv.Key)] = kv
 	}
 	counted := byKey[counterKey].GetVersion()
+	beats := byKey[heartbeatKey].GetVersion()
 	delete(byKey, counterKey)
-	if counted != revision-1 || int64(len(byKey)) != counted {
+	delete(byKey, heartbeatKey)
+	if counted+beats != revision-1 || int64(len(byKey)) != counted {
 		return fmt.Errorf("at revision %d the counter is %d and %d writes are there", revision, counted, len(byKey))
 	}
 	for key, kv := range byKey {

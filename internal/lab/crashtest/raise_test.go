@@ -54,7 +54,10 @@ func (r *rig) checkRaisedKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	acknowledged, saved := r.ledger.acknowledged(), keys.Kvs[0].ModRevision // the counter's
+	acknowledged, saved := r.ledger.acknowledged(), int64(0)
+	for _, kv := range keys.Kvs {
+		saved = max(saved, kv.ModRevision)
+	}
 	if newest := slices.Max(slices.Collect(maps.Values(acknowledged))); saved < newest || keys.Header.Revision <= saved {
 		r.t.Errorf("revision %d was acknowledged, the last write is at %d, and the store is at %d", newest, saved, keys.Header.Revision)
 	}

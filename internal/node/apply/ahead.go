@@ -19,6 +19,8 @@ const (
 	stretchBytes = 256 << 10
 	// Fewer than leastAnnounced entries start no reader. Waking one costs as much as looking up a dozen keys.
 	leastAnnounced = 12
+	// One entry of leastAnnouncedBytes does, since it has as many puts or takes as long to copy.
+	leastAnnouncedBytes = 32 << 10
 	// A reader is started for the queue once so many of its stretches wait for one.
 	leastBacklog = 2
 	// furthestAhead bounds the stretches that are read in vain when a flush ends.
@@ -59,7 +61,9 @@ type stretch struct {
 // findings are what reading a stretch gives. The drafts hold for the same commit of the file as the preview.
 type findings struct {
 	preview backend.Preview
-	drafts  []state.Draft // one for each command, or none
+	drafts  state.Drafts
+	// ends has, for each command, where its drafts end. It is empty if there are none.
+	ends []int
 }
 
 var spareFindings = sync.Pool{New: func() any { return new(findings) }}
@@ -73,7 +77,7 @@ func extend(list []*stretch, index uint64, command state.Command, more int) []*s
 	}
 	s := list[len(list)-1]
 	s.commands = append(s.commands, command)
-	s.bytes += min(len(command), state.MostDraftBytes)
+	s.bytes += min(command.WholeBytes(), state.MostDraftBytes)
 	return list
 }
 
@@ -83,7 +87,7 @@ func (s *stretch) takes(index uint64) bool {
 
 // announce has readers begin on entries that are not committed yet, unless the applier is far from them.
 func (r *readAhead) announce(entries []*raftpb.Entry) {
-	if len(entries) < leastAnnounced || cores.Most() == 1 {
+	if !worthAReader(entries) || cores.Most() == 1 {
 		return
 	}
 	r.mu.Lock()
@@ -99,6 +103,11 @@ func (r *readAhead) announce(entries []*raftpb.Entry) {
 	if untaken(r.announced) > leastBacklog*r.readers {
 		r.startReader()
 	}
+}
+
+func worthAReader(entries []*raftpb.Entry) bool {
+	long := func(e *raftpb.Entry) bool { return len(e.GetData()) >= leastAnnouncedBytes }
+	return len(entries) >= leastAnnounced || slices.ContainsFunc(entries, long)
 }
 
 // add queues entries, in the stretches in which they were announced if there are any.
@@ -123,15 +132,19 @@ func (r *readAhead) add(entries []Entry) {
 // A reading is what the applier has for the entries from first to last.
 type reading struct {
 	first, last uint64
-	drafts      []state.Draft
+	found       *findings
 }
 
-// draft returns an entry's, or nil.
-func (r *reading) draft(index uint64) *state.Draft {
-	if index < r.first || index-r.first >= uint64(len(r.drafts)) {
+// drafts returns an entry's, if it has any.
+func (r *reading) drafts(index uint64) state.Drafts {
+	if r.found == nil || index < r.first || index-r.first >= uint64(len(r.found.ends)) {
 		return nil
 	}
-	return &r.drafts[index-r.first]
+	place, start := index-r.first, 0
+	if place > 0 {
+		start = r.found.ends[place-1]
+	}
+	return r.found.drafts[start:r.found.ends[place]]
 }
 
 // prepare gives b the preview for an entry, and returns the drafts that go with it.
@@ -148,7 +161,7 @@ func (r *readAhead) prepare(b *backend.Batch, index uint64) reading {
 		s.result.Store(found)
 	}
 	b.Use(&found.preview)
-	return reading{first: s.first, last: s.end() - 1, drafts: found.drafts}
+	return reading{first: s.first, last: s.end() - 1, found: found}
 }
 
 // foresee makes the stretch's preview from a view or a batch, and begins its drafts.
@@ -159,13 +172,16 @@ func (s *stretch) foresee(preview func(*backend.Preview, func())) *findings {
 			if i+prefetchAhead < len(s.commands) {
 				s.commands[i+prefetchAhead].PrefetchKeys()
 			}
-			found.drafts = append(found.drafts, c.Foresee(&found.preview))
+			found.drafts = c.Foresee(&found.preview, found.drafts)
+			found.ends = append(found.ends, len(found.drafts))
 		}
 	})
 	return found
 }
 
-func (f *findings) dropDrafts() { f.drafts = slices.Delete(f.drafts, 0, len(f.drafts)) }
+func (f *findings) dropDrafts() {
+	f.drafts, f.ends = slices.Delete(f.drafts, 0, len(f.drafts)), f.ends[:0]
+}
 
 // pass drops the stretches that end at or before an index. No batch may go on using their findings.
 func (r *readAhead) pass(index uint64) {
@@ -229,9 +245,7 @@ func (r *readAhead) readOn() {
 	for s := r.takeNext(); s != nil; s = r.takeNext() {
 		view := r.backend.Pin()
 		found := s.foresee(view.Preview)
-		for i := range found.drafts {
-			found.drafts[i].Complete()
-		}
+		found.drafts.Complete(view, &found.preview)
 		view.Release()
 		s.result.CompareAndSwap(nil, found) // unless the applier has overtaken it
 	}

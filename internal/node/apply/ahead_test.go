@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,9 @@ import (
 func randomWrite(r *rand.Rand) proto.Message {
 	key := func() []byte { return fleetKey(r.IntN(5000)) }
 	put := &pb.PutRequest{Key: key(), Value: fmt.Append(nil, r.Int()>>r.IntN(60)), Lease: max(r.Int64N(40)-30, 0)}
+	if r.IntN(3) == 0 { // few enough keys that a draft is often made for a version that is replaced before its turn
+		put.Key, put.Value = fleetKey(r.IntN(200)), append(bytes.Repeat([]byte("stays "), 50), put.Value...)
+	}
 	switch r.IntN(20) {
 	case 0:
 		return &pb.LeaseGrantRequest{ID: 1 + r.Int64N(9), TTL: 60}

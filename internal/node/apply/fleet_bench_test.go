@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"flag"
 	"fmt"
 	"math"
@@ -27,6 +28,7 @@ var (
 	fleetPhases   = flag.Int("phases", 4, "how many times it writes flat out, and reports")
 	flatOutWrites = flag.Int("writes", 4_000_000, "writes in each of those phases")
 	steadyTime    = flag.Duration("steady", 30*time.Second, "how long it then writes at the fleet's rate")
+	realValues    = flag.Bool("real", false, "whether its values are text, of which a write changes little")
 	readsPrevious = flag.Bool("previous", false, "whether it reads each previous value, as a watch of everything does")
 )
 
@@ -36,11 +38,11 @@ const heartbeatWrites, objectWrites, waveWrites = 100, 60, 18
 // A kubernetes makes that scene's writes. Its keys are numbered: the heartbeats, then the objects, then the cold keys.
 type kubernetes struct {
 	*machine
-	random    *rand.Rand
-	noise     []byte
-	revision  int64
-	compacted int64 // the revision at the last compaction
-	beats     int
+	random             *rand.Rand
+	noise, text, value []byte
+	revision           int64
+	compacted          int64 // the revision at the last compaction
+	beats              int
 }
 
 func (*kubernetes) rate() float64 {
@@ -61,7 +63,22 @@ func (k *kubernetes) put(number int) Entry {
 		size = min(max(int(700*math.Exp(1.2*sizes.NormFloat64())), 100), len(k.noise))
 	}
 	k.revision++
+	if *realValues {
+		return k.entry(&pb.PutRequest{Key: key, Value: k.realValue(number, size)})
+	}
 	return k.entry(&pb.PutRequest{Key: key, Value: k.noise[:size]})
+}
+
+// realValue is like the scene's: a new stamp, and new bytes in the middle, which are a tenth of an object.
+func (k *kubernetes) realValue(number, size int) []byte {
+	changed := size / 10
+	if number < *fleetMachines || number >= *benchKeys {
+		changed = 8
+	}
+	k.value = append(k.value[:0], k.text[number%(len(k.text)-size+1):][:size]...)
+	copy(k.value, fmt.Sprintf("%016x%016x%016x", number, k.random.Uint64(), k.revision))
+	copy(k.value[size/2:][:changed], k.noise[k.random.IntN(len(k.noise)-changed):])
+	return k.value
 }
 
 // load writes the next key that does not exist yet.
@@ -171,12 +188,13 @@ func (k *kubernetes) measure(b *testing.B, count int, rate float64) {
 }
 
 // BenchmarkFleet gives one replica's applier, flusher, sweep and cleaner the writes of a Kubernetes fleet, with
-// encrypted values and no log. The first phases age the file, which -dir keeps for the next run.
+// no log. Values are encrypted, without -real. The first phases age the file, which -dir keeps for the next run.
 // Give it -benchtime 1x. For 10 GB, add -machines 500000 -keys 6000000, or -cold 19000000.
 func BenchmarkFleet(b *testing.B) {
 	m := newMachineIn(b, cmp.Or(*keptDir, b.TempDir()))
 	k := &kubernetes{machine: m, random: rand.New(rand.NewPCG(m.last, 1)), noise: make([]byte, 48_000)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(k.noise) // it never fails
+	k.text = hex.AppendEncode(nil, k.noise)
 	k.revision = max(m.mark().Revision, 1)
 	k.write(*benchKeys+*coldKeys+1-int(k.revision), 0, k.load)
 	k.compacted = k.revision

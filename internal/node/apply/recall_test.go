@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -174,6 +175,26 @@ func TestRepliesAreReadAlikeAtEveryStepOfALaterJob(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Its sender would otherwise pass the refusal on to the client, or leave that with no answer.
+func TestARewriteFromAnotherHistoryCountsAsNeverApplied(t *testing.T) {
+	m, other := newMachine(t), newMachine(t)
+	put := &pb.PutRequest{Key: []byte("k"), Value: bytes.Repeat([]byte("value"), 100)}
+	m.apply(m.entry(&pb.PutRequest{Key: put.Key}).Command, nil)
+	other.apply(other.entry(put).Command, nil)
+	view := other.backend.Pin()
+	defer view.Release()
+	rewrite := other.entry(compareAndSwap(put, view.Mark().Revision)).Command.AsRewrite(view)
+
+	attempt := m.Ledger().Open(state.Scope{Term: 1, After: m.Applied()}, 1, 1)
+	defer attempt.Release()
+	var result state.Result
+	stamp := state.Stamp{Batch: attempt.Batch, Scope: attempt.Scope}
+	m.apply(rewrite.AppendStamped(nil, stamp), func(r state.Result) { result = r })
+	if !state.RefusesRewrite(result.Err) || attempt.Index(0) != 0 {
+		t.Errorf("the result is %v, and the sender finds it at index %d", result.Err, attempt.Index(0))
+	}
 }
 
 func TestASenderWhoseFileSkipsTheEndOfItsJobLearnsTheOutcomeFromAPeer(t *testing.T) {

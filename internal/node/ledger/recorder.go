@@ -76,6 +76,8 @@ func (r *Recorder) Record(result *state.Result, shared bool) {
 		return
 	case result.Err != nil && errors.Is(result.Err, state.ErrBehindJob):
 		return // the leader proposes it again
+	case result.Err != nil && errors.Is(result.Err, state.ErrOtherValue):
+		return // its sender does, whole
 	}
 	n := note{result.Index, r.stamp.Batch, result.Revision, r.stamp.Place, result.Plain}
 	r.page = append(r.page, n)

@@ -179,7 +179,7 @@ func (cs *cohorts) pass(h *Hub, reader backend.Reader, from, end int64, replay f
 // once it has read budget events or enough says so, and returns the first revision that it left out.
 func readRevisions(r backend.Reader, from, end int64, budget int, enough func(revision int64) bool, visit func(state.Event)) (int64, error) {
 	var last int64
-	err := state.History(r, from, end, func(event state.Event) bool {
+	err := state.Skim(r, from, end, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
 		if last != 0 && revision > last && (budget <= 0 || enough(revision)) {
 			end = revision

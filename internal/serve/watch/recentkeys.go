@@ -71,7 +71,7 @@ func (r *recentKeys) restart(from int64) { r.from, r.end, r.runs, r.bytes = from
 
 // read reports whether the view has all the changes from a revision on, and they are not too many.
 func (run *keyRun) read(view *backend.View, from int64) bool {
-	err := state.History(view, from, run.end, func(e state.Event) bool {
+	err := state.Skim(view, from, run.end, func(e state.Event) bool {
 		run.changes = append(run.changes, changedKey{bytes.Clone(e.Kv.Key), e.Kv.ModRevision})
 		run.bytes += changedKeyOverhead + len(e.Kv.Key)
 		return run.bytes <= recentKeyBytes

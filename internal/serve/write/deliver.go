@@ -25,6 +25,11 @@ func (p *Path) run(writes []write, info batch.Info) {
 		p.batches.Add(batch.Prompt, writes[n:]...)
 		writes = writes[:n]
 	}
+	for i := range writes {
+		if w := &writes[i]; w.source == client {
+			w.rewrite = p.opts.File.AsRewrite(w.command)
+		}
+	}
 	d := delivery{Path: p, Info: info, writes: writes}
 	d.run(p.opts.Forwarder.Life)
 }
@@ -157,6 +162,9 @@ func (d *delivery) settle(results []state.Result, hop *peer.Address, attempt *le
 			fallthrough
 		case route.Refused(result.Err):
 			again, err = append(again, *w), rpctypes.ErrGRPCNotLeader
+		case w.rewrite != nil && state.RefusesRewrite(result.Err):
+			w.rewrite = nil
+			again, err = append(again, *w), rpctypes.ErrGRPCNotLeader // a definite refusal, on which the batch goes again
 		case errors.Is(result.Err, state.ErrBehindJob):
 			w.lane = ordinary // even a grant, if its ID is the one that is expiring
 			again = append(again, *w)

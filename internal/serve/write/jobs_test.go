@@ -25,7 +25,11 @@ const jobTime = 20 * time.Second
 type file struct {
 	full   atomic.Bool
 	rounds atomic.Int64
+	// rewrite stands for every command.
+	rewrite state.Command
 }
+
+func (f *file) AsRewrite(state.Command) state.Command { return f.rewrite }
 
 func (*file) Weigh(command state.Command) (int, error) { return len(command), nil }
 func (f *file) Fits(int64) bool                        { return !f.full.Load() }

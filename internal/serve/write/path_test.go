@@ -1,9 +1,11 @@
 package write
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,6 +100,30 @@ func TestOnlyARefusedWriteIsSentAgain(t *testing.T) {
 			storetest.Equal(t, "the index shown at the client's replica", follower.shown, result.Index)
 			storetest.Equal(t, "the index shown at the leader", leader.shown, 0)
 		})
+	}
+}
+
+func TestARefusedRewriteIsSentAgainWhole(t *testing.T) {
+	whole, rewrite := storetest.Put(1<<60), storetest.Put(1)
+	for _, refusal := range []error{state.ErrOtherValue, state.ErrNotUpgraded} {
+		for _, forwarded := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				var wholes []bool
+				taker := &hop{propose: func(command state.Command) state.Result {
+					wholes = append(wholes, bytes.HasPrefix(command[3:], whole[3:]))
+					if len(wholes) == 1 {
+						return state.Result{Err: refusal}
+					}
+					return state.Result{Index: 7}
+				}}
+				if forwarded {
+					taker = &hop{next: taker.path(t)}
+				}
+				taker.rewrite = rewrite
+				storetest.Must(t, taker.path(t).Commit(t.Context(), whole).Err)
+				storetest.Equal(t, "which attempts were whole", fmt.Sprint(wholes), "[false true]")
+			})
+		}
 	}
 }
 

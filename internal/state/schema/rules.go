@@ -67,6 +67,8 @@ type Rules struct {
 	SafeSecrets bool
 	// OutsideNames: a caller may be named by a URI or a JWT. Before, that was an invalid token.
 	OutsideNames bool
+	// Differences: a value may be stored as a difference from a base.
+	Differences bool
 }
 
 // RulesOf returns the rules by which the entry after r's last applies.
@@ -101,5 +103,6 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		SafeSecrets:     version >= compat.Sixth,
 		OutsideNames:    version >= compat.Sixth,
 		FreeDeletedKeys: version >= compat.Sixth,
+		Differences:     version >= compat.Sixth,
 	}, nil
 }
