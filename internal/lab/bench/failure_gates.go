@@ -77,6 +77,16 @@ func failureGates(r *Result, s Summary) []Gate {
 	return nil
 }
 
+// roamingGates hold package client to its promise, whatever the fault.
+func roamingGates(r *Result) []Gate {
+	all := r.Record.Sum(record.Window{From: r.Timeline.Steady.From, To: r.Timeline.End}, record.Requests...)
+	calls := fmt.Sprintf("%s of %s did, and the slowest took %s", Count(all.Failed), Count(all.Count), Short(all.Max))
+	return []Gate{
+		{"no call through the client fails", all.Failed == 0, calls},
+		{"no watch through the client lists again", r.Record.Rewatches == 0, Count(r.Record.Rewatches) + " did"},
+	}
+}
+
 func writeGates(r *Result, s Summary, limit time.Duration) []Gate {
 	unknown := r.Record.Sum(record.Window{From: r.Timeline.Steady.To, To: r.Timeline.End}, record.Unknown).Count
 	return []Gate{

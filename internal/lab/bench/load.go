@@ -50,11 +50,12 @@ type Load struct {
 	History      time.Duration `group:"Load" json:"history_ns,omitempty" help:"The history that a compaction keeps. The default is the time between two."`
 	CompactEvery time.Duration `group:"Load" json:"compact_every_ns" default:"10s" help:"How often to compact. Zero means never."`
 	Seed         uint64        `group:"Load" json:"seed" default:"1" help:"Decides the requests."`
-	Client       string        `group:"Load" json:"client" enum:"lean,clientv3" default:"lean" help:"What makes the connections: ${enum}."`
 	Ping         time.Duration `group:"Load" json:"ping_ns,omitempty" help:"A client pings a connection that has been quiet for this long. The default is never."`
 	PingTimeout  time.Duration `group:"Load" json:"ping_timeout_ns" default:"2s" help:"If no answer comes in this time, it connects elsewhere."`
 	Shape        `embed:""`
 	Contents     `embed:"" group:"Load"`
+
+	Client string `group:"Load" json:"client" enum:"lean,clientv3,swapline" default:"lean" help:"One of ${enum}."`
 }
 
 // Contents is what the values are like, and what the file has been through.
@@ -118,6 +119,9 @@ func (l Load) check() error {
 	return nil
 }
 
+// roams reports whether the load uses package client, which hides failures from it.
+func (l Load) roams() bool { return l.Client == "swapline" }
+
 func (l Load) connections() int { return cmp.Or(l.Connections, l.Machines) }
 func (l Load) groups() int      { return cmp.Or(l.Groups, l.connections()) }
 
@@ -135,7 +139,7 @@ func (l Load) config() fleet.Config {
 	config := fleet.Config{
 		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean", Pings: client.Pings{After: l.Ping, Timeout: l.PingTimeout},
 		Connections: l.connections(), Observers: l.Observers, SharedWatches: l.SharedWatches, Page: l.Page,
-		Broadcast: l.Broadcasts > 0, Audience: l.Audience,
+		Broadcast: l.Broadcasts > 0, Audience: l.Audience, Roaming: l.roams(),
 	}
 	if l.KeepAlives > 0 {
 		config.Leases, config.KeepAlives, config.LeaseTTL, config.Lapse = l.Machines, l.keepAlives(), l.leaseTTL(), l.Lapse

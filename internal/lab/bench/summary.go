@@ -223,6 +223,9 @@ func gates(r *Result, s Summary) []Gate {
 		})
 	}
 	list = append(list, failureGates(r, s)...)
+	if r.Load.roams() {
+		list = append(list, roamingGates(r)...)
+	}
 	if len(r.Replicas) > 0 {
 		list = append(list, replicaGates(r, s)...)
 	}

@@ -18,6 +18,8 @@ type Dialer struct {
 	Target Target
 	// Stock makes each connection with clientv3 instead of the lean client.
 	Stock bool
+	// Roaming, with Stock, makes it with Swapline's own client instead, which ignores the endpoint that is dialled.
+	Roaming bool
 	// Loopback is the source address for loopback endpoints, if not nil. Each
 	// source address has its own 28,000 ports.
 	Loopback net.IP
@@ -54,7 +56,10 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 		return
 	}
 	go func() {
-		if d.Stock {
+		if d.Roaming {
+			conn, err := d.dialRoaming(ctx)
+			d.Loop.Post(func() { done(conn, err) })
+		} else if d.Stock {
 			conn, err := d.dialStock(ctx, address)
 			d.Loop.Post(func() { done(conn, err) })
 		} else if fd, err := d.dialSocket(ctx, address); !d.Loop.Post(func() { begin(fd, err) }) && err == nil {

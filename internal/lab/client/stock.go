@@ -20,11 +20,12 @@ import (
 // AnySize lifts the limit on replies, as clientv3 does.
 var AnySize = grpc.MaxCallRecvMsgSize(math.MaxInt32)
 
-// stockConn is the connection of a clientv3 client. Each call blocks a
+// stockConn is the connection of a clientv3 client, or of Swapline's. Each call blocks a
 // goroutine of its own, and reports back on the loop.
 type stockConn struct {
 	loop   *Loop
-	grpc   *grpc.ClientConn
+	grpc   grpc.ClientConnInterface
+	ready  func() bool
 	ctx    context.Context
 	cancel context.CancelFunc
 	calls  context.Context // ctx, with any token. It belongs to the loop
@@ -39,16 +40,17 @@ func (d Dialer) dialStock(ctx context.Context, address *url.URL) (Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &stockConn{loop: d.Loop, grpc: stock.ActiveConnection()}
+	conn := stock.ActiveConnection()
+	c := &stockConn{loop: d.Loop, grpc: conn, ready: func() bool { return conn.GetState() == connectivity.Ready }}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.calls = c.ctx
 	context.AfterFunc(c.ctx, func() { _ = stock.Close() })
 
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
-	c.grpc.Connect()
-	for state := c.grpc.GetState(); state != connectivity.Ready; state = c.grpc.GetState() {
-		if state == connectivity.TransientFailure || !c.grpc.WaitForStateChange(ctx, state) {
+	conn.Connect()
+	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
+		if state == connectivity.TransientFailure || !conn.WaitForStateChange(ctx, state) {
 			c.Close()
 			return nil, fmt.Errorf("cannot connect to %s", address.Host)
 		}
@@ -94,7 +96,7 @@ func (c *stockConn) UseToken(token string) {
 func (c *stockConn) Poll() {}
 
 // Retired implements Conn.
-func (c *stockConn) Retired() bool { return c.grpc.GetState() != connectivity.Ready }
+func (c *stockConn) Retired() bool { return !c.ready() }
 
 // Close implements Conn.
 func (c *stockConn) Close() { c.cancel() }

@@ -48,6 +48,7 @@ type Config struct {
 	Data        dataset.Dataset
 	Seed        uint64
 	Stock       bool // connect with clientv3
+	Roaming     bool // or, if both are set, with Swapline's own client
 	Pings       client.Pings
 	Connections int // one for each agent; the agents share out the groups, and watch each
 	// Observers are more agents, which each watch all groups with previous values, in place of those watches.

@@ -79,6 +79,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(), scale: 1,
 	}
+	s.dialer.Roaming = config.Roaming
 	s.reader.shard, s.scanner.shard = s, s
 	s.makeAgents()
 	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
