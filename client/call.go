@@ -21,10 +21,11 @@ import (
 )
 
 // mostMishaps bounds the rounds that end in a refused token, a stale anchor or a missing reply. Each may be for good.
-const mostMishaps = 5
+const mostMishaps = 8
 
 var (
 	errNotSettled = status.Error(codes.Unavailable, "swapline: one copy of the write was refused, and another is in doubt")
+	errNoAnchor   = status.Error(codes.Aborted, "swapline: the write had no effect, as its replicas are too far behind")
 	errBehind     = status.Error(codes.Unavailable, "swapline: the replica is behind what the client has seen")
 	errNotHedged  = status.Error(codes.Unavailable, "swapline: the call was not hedged")
 )
@@ -103,6 +104,8 @@ func (c *call) judge(ctx context.Context, err error) error {
 	switch {
 	case again && (!doubt || hasID):
 		return nil
+	case !doubt && is(err, clientwire.ErrForgotten):
+		return errNoAnchor
 	case !doubt || replyMissing(err):
 		return err
 	case !hasID && status.Code(err) != codes.Canceled && status.Code(err) != codes.DeadlineExceeded:
@@ -164,7 +167,7 @@ func (c *call) hedgeDelay(l *link) time.Duration {
 	if c.conn.hedges.Load() < hedgeCost*mostHedges {
 		c.conn.hedges.Add(1)
 	}
-	distance := 4 * l.roundTrip
+	distance := 4 * l.roundTrip()
 	switch _, hasSpare, _ := c.conn.pool.state(); {
 	case c.class == write:
 		return hedgeWrite + distance
@@ -263,6 +266,7 @@ func (c *call) exchange(
 		}
 		if is(err, clientwire.ErrForgotten) {
 			l.anchor.forget()
+			l.strike(1) // its file may be far behind
 		}
 	case err != nil:
 	case c.stale && request == c.request && c.present.isAfter(headerOf(reply)):

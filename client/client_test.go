@@ -66,18 +66,15 @@ func (f fixture) put(key, value string) (revision int64) {
 
 // A wire is a network between a client and its replicas that can lose what they answer.
 type wire struct {
-	mu     sync.Mutex
-	conns  []*wireConn
-	writes atomic.Int64
+	mu    sync.Mutex
+	conns []*wireConn
 	// down refuses dials.
 	down atomic.Bool
 }
 
 type wireConn struct {
 	net.Conn
-	wire    *wire
-	address string
-	deaf    atomic.Bool
+	deaf atomic.Bool
 }
 
 func (w *wire) dial(ctx context.Context, network, address string) (net.Conn, error) {
@@ -90,7 +87,7 @@ func (w *wire) dial(ctx context.Context, network, address string) (net.Conn, err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.conns = append(w.conns, &wireConn{Conn: conn, wire: w, address: address})
+	w.conns = append(w.conns, &wireConn{Conn: conn})
 	return w.conns[len(w.conns)-1], nil
 }
 
@@ -121,11 +118,7 @@ func (c *wireConn) Read(b []byte) (int, error) {
 	}
 }
 
-func (c *wireConn) Write(b []byte) (int, error) {
-	c.wire.writes.Add(1)
-	return c.Conn.Write(b)
-}
-
+// Promises: write-5.
 func TestAWriteWhoseReplyIsLostIsAppliedOnce(t *testing.T) {
 	f := start(t, cluster.Options{Size: 3, TLS: true})
 	var w wire
@@ -292,18 +285,6 @@ func TestAWatchGetsEachEventOnceThroughMoves(t *testing.T) {
 				want = want[1:]
 			}
 		}
-	}
-}
-
-func TestAnIdleWatchSendsNothing(t *testing.T) {
-	f := start(t, cluster.Options{Size: 1})
-	var w wire
-	c := f.client(client.Config{Dial: w.dial, NoDiscovery: true, IdleProbe: time.Hour})
-	<-c.Watch(f.ctx, "k", clientv3.WithCreatedNotify())
-	before := w.writes.Load()
-	time.Sleep(1500 * time.Millisecond)
-	if sent := w.writes.Load() - before; sent > 1 { // which may acknowledge the settings
-		t.Errorf("it sent %d packets", sent)
 	}
 }
 

@@ -218,7 +218,7 @@ func (m *Mirror) follow() {
 			failures = 1
 		}
 		if errors.Is(err, errOutdated) {
-			wait.Sleep(m.life, backOff(failures, quietSpread/4, longestRedial)) // a whole fleet may be about to list
+			wait.Sleep(m.life, backOff(failures, quietSpread/2, longestRedial)) // a whole fleet may be about to list
 			err = m.list(m.life)
 		}
 		if err != nil && m.life.Err() == nil {

@@ -24,8 +24,9 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// Fixed windows spare the ping with which gRPC follows each reply. They fill a link of 10 Gbit/s at 3 ms.
-const streamWindow, connectionWindow = 4 << 20, 16 << 20
+// Fixed windows spare the ping with which gRPC follows each reply. A stream that is read slowly holds
+// its whole window in memory. This one carries 1 Gbit/s at 2 ms, and a larger message is not held to it.
+const streamWindow, connectionWindow = 256 << 10, 16 << 20
 
 var errLinkEnded = errors.New("the connection has ended")
 
@@ -34,8 +35,7 @@ type link struct {
 	endpoint *endpoint
 	conn     *grpc.ClientConn
 	born     time.Time
-	// roundTrip is about how far away the replica is.
-	roundTrip time.Duration
+	distance atomic.Int64 // see roundTrip
 	// serving is what its health check said at the dial.
 	serving bool
 
@@ -60,6 +60,8 @@ type link struct {
 
 func (l *link) now() int64 { return int64(time.Since(l.born)) }
 
+func (l *link) roundTrip() time.Duration { return time.Duration(l.distance.Load()) }
+
 func (l *link) silence() time.Duration { return time.Duration(l.now() - l.heard.Load()) }
 
 // dial returns a link whose replica has answered.
@@ -79,8 +81,6 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 		l.close()
 		return nil, err
 	}
-	// A dial takes two to four round trips. The limit is for one that has waited in a queue.
-	l.roundTrip = min(time.Since(l.born)/3, 500*time.Millisecond)
 	go l.watchOver()
 	return l, nil
 }
@@ -105,6 +105,8 @@ func (l *link) newConn() (*grpc.ClientConn, error) {
 		if err != nil {
 			return nil, err
 		}
+		// The kernel answers a dial however busy the replica is. The limit is for a lost packet or a slow look-up.
+		l.distance.Store(min(l.now(), int64(longestRoundTrip)))
 		return listeningConn{conn, l}, nil
 	}
 	return grpc.NewClient("passthrough:///"+host,
@@ -133,8 +135,11 @@ func (c listeningConn) Read(b []byte) (int, error) {
 // ping makes a call that needs no login, no leader and no disk.
 func (l *link) ping(ctx context.Context) (serving bool, _ error) {
 	reply, err := grpc_health_v1.NewHealthClient(l.conn).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
-	if status.Code(err) == codes.ResourceExhausted { // it is busy, and so alive
+	switch status.Code(err) {
+	case codes.ResourceExhausted: // it is busy, and so alive
 		return false, nil
+	case codes.Unimplemented, codes.Unauthenticated, codes.InvalidArgument: // as a proxy may say
+		return true, nil
 	}
 	return reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING, err
 }
@@ -223,7 +228,7 @@ func (l *link) probe() {
 		if tick == spareTicks {
 			l.pool.prepareSpare(l)
 		}
-		if !wait.Sleep(answered, probeTick+2*l.roundTrip/probeTicks) || !silent() {
+		if !wait.Sleep(answered, probeTick+2*l.roundTrip()/probeTicks) || !silent() {
 			return
 		}
 	}

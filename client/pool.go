@@ -202,7 +202,7 @@ func (p *pool) confirm(ctx context.Context, l *link) bool {
 	if l.silence() < suspectAfter {
 		return true
 	}
-	brief, cancel := context.WithTimeout(ctx, suspectAfter+2*l.roundTrip)
+	brief, cancel := context.WithTimeout(ctx, suspectAfter+2*l.roundTrip())
 	defer cancel()
 	if _, err := l.ping(brief); err == nil || ctx.Err() != nil {
 		return err == nil

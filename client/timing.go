@@ -13,6 +13,8 @@ const (
 	probeTick = 100 * time.Millisecond
 	// After spareTicks without an answer another replica is dialled, so that it is ready after probeTicks.
 	spareTicks, probeTicks = 2, 5
+	// longestRoundTrip bounds what a link takes for its distance.
+	longestRoundTrip = 500 * time.Millisecond
 	// defaultIdleProbe makes 90,000 idle clients cost the servers 6,000 small messages a second.
 	defaultIdleProbe = 15 * time.Second
 	// A stream is busy, and is missed as soon as an answer would be, once so many messages
@@ -34,7 +36,7 @@ const (
 	// discoverEvery is the mean time between two looks for a better replica.
 	discoverEvery = 2 * time.Minute
 	// quietSpread spreads the return of watchers that have had no event lately, when their replica goes.
-	quietSpread = time.Second
+	quietSpread = 500 * time.Millisecond
 )
 
 const (

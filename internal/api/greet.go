@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -30,6 +31,9 @@ func (s adminService) greet(ctx context.Context, greeting clientwire.Greeting) (
 	view := s.replica.PinLocal()
 	defer view.Release()
 	welcome.Anchor, err = state.AnchorOf(view)
+	if welcome.Anchor.Index == 0 && (s.replica.Self().Blank() || s.replica.Version() >= state.IDsSince) {
+		return welcome, read.ErrBehind // or else the client would write with no ID, although the cluster takes one
+	}
 	return welcome, err
 }
 

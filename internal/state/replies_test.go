@@ -114,6 +114,7 @@ func writesOfEveryForm() map[string]proto.Message {
 	}
 }
 
+// Promises: write-5.
 func TestAWriteThatComesAgainGetsItsFirstReplyAndChangesNothing(t *testing.T) {
 	for name, req := range writesOfEveryForm() {
 		for _, asJob := range []bool{false, true} {
