@@ -3,6 +3,8 @@
 package scenarios
 
 import (
+	"crypto/rand"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -96,5 +98,31 @@ Changes listed: 13.`
 	}
 	if said, err := a.swapline("history", "app/", "--endpoints", voter.ClientURL, "--user", "eve:pw"); err == nil {
 		t.Errorf("a user with no rights was told %s", said)
+	}
+}
+
+// The log and the file hold such rewrites as differences.
+func TestHistoryGivesWholeValuesOfSmallRewrites(t *testing.T) {
+	a := startArchiving(t, 1, nil)
+	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{a.Node(0).ClientURL}})
+	var common strings.Builder
+	for common.Len() < 600 {
+		common.WriteString(rand.Text())
+	}
+	value := func(n int) string { return fmt.Sprint(common.String(), n) }
+	revision := a.put(a.Node(0), "k", value(0))
+	const rewrites = 20
+	for n := 1; n <= rewrites; n++ {
+		unchanged := clientv3.Compare(clientv3.ModRevision("k"), "=", revision)
+		reply, err := client.Txn(a.within(patience)).If(unchanged).Then(clientv3.OpPut("k", value(n))).Commit()
+		a.must(err)
+		revision = reply.Header.Revision
+	}
+	a.archived(revision)
+	listed := a.history("k", "--archive", a.dir, "--json")
+	for n := 1; n <= rewrites; n++ {
+		if !strings.Contains(listed, fmt.Sprintf(`"value":%q,"previous":%q`, value(n), value(n-1))) {
+			t.Fatalf("rewrite %d is not in %.2000s", n, listed)
+		}
 	}
 }
