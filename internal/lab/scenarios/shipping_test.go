@@ -61,6 +61,19 @@ func (c *child) start() {
 	})
 }
 
+// addressForSeaweed also clears away the socket that SeaweedFS leaves in /tmp for each of its ports.
+func (s *stage) addressForSeaweed() string {
+	address := clustertest.FreeAddress(s.t)
+	_, port, _ := net.SplitHostPort(address)
+	s.t.Cleanup(func() {
+		left, _ := filepath.Glob("/tmp/seaweedfs-*-" + port + ".sock")
+		for _, path := range left {
+			_ = os.Remove(path)
+		}
+	})
+	return address
+}
+
 // startSeaweed runs a real S3 server on loopback, with one bucket, and returns the flags that reach it.
 func (s *stage) startSeaweed() (server *child, client *minio.Client, flags []string) {
 	dir := s.t.TempDir()
@@ -68,7 +81,7 @@ func (s *stage) startSeaweed() (server *child, client *minio.Client, flags []str
 	s.must(os.WriteFile(users, []byte(`{"identities": [{"name": "shipper", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": "id", "secretKey": "secret"}]}]}`), 0o600))
 	s.must(os.WriteFile(keys, []byte("[default]\naws_access_key_id = id\naws_secret_access_key = secret\n"), 0o600))
-	address := clustertest.FreeAddress(s.t)
+	address := s.addressForSeaweed()
 	host, port, _ := net.SplitHostPort(address)
 	command := []string{
 		"weed", "server", "-dir=" + dir, "-ip=" + host, "-master.telemetry=false", "-master.peers=none",
@@ -78,7 +91,7 @@ func (s *stage) startSeaweed() (server *child, client *minio.Client, flags []str
 	for _, part := range []string{"master", "volume", "filer", "s3"} {
 		for _, flag := range []string{"-" + part + ".port", "-" + part + ".port.grpc"} {
 			if flag != "-s3.port" {
-				_, free, _ := net.SplitHostPort(clustertest.FreeAddress(s.t))
+				_, free, _ := net.SplitHostPort(s.addressForSeaweed())
 				command = append(command, flag+"="+free)
 			}
 		}
