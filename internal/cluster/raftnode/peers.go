@@ -117,6 +117,14 @@ func (p *peers) hold() uint64 {
 	return hold
 }
 
+// awaited returns how far each peer's log had got, if it is here or may soon be back.
+func (p *peers) awaited() (indexes []uint64) {
+	for _, r := range p.recent(shortAbsence) {
+		indexes = append(indexes, r.Committed.Index)
+	}
+	return indexes
+}
+
 // justHeard reports whether a peer has sent a raft message within the last few heartbeats.
 func (n *Node) justHeard(id uint64) bool {
 	return id == n.id || time.Since(n.lastHeard[id]) < 3*n.HeartbeatInterval

@@ -107,7 +107,7 @@ func (t *ticker) trim() {
 	if n.transfer.swapping {
 		return
 	}
-	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), t.logHold())
+	n.Store.Trim(min(n.raft.BasicStatus().Applied, n.writer.synced.Load()), t.logHold(), n.peers.awaited()...)
 }
 
 // logHold returns the index after which others need this node's log.

@@ -124,7 +124,10 @@ func Open(o Options) (_ *Store, err error) {
 	s.Applier = apply.New(s.Backend, s.versionRaised)
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, WholeFiles: o.WholeFiles, Logger: o.Logger, Metrics: o.Metrics})
 	s.forks.start(id.Marks, o.Metrics)
-	s.trimmer = trimmer{Retention: o.Retention, leastHeld: leastHeld, lastCut: s.Applier.Applied()}
+	s.trimmer = trimmer{
+		Retention: o.Retention, lastCut: s.Applier.Applied(),
+		leastHeld: leastHeld, minRetained: minRetained, maxRetained: maxRetained,
+	}
 	if o.ReadReplica && id.Member != 0 {
 		id.Listing = cmp.Or(id.Listing, id.Member)
 		s.diskID, id.Member = id.Member, datadir.NewID() // copies of this disk may be running too

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"math"
 	"os"
@@ -130,18 +131,47 @@ func TestTrimmingSparesWhatTheFileOrAPeerNeeds(t *testing.T) {
 	storetest.Equal(t, "first index", d.FirstIndex(), 29)
 }
 
+// writeDurably logs and applies a request so many times.
+func writeDurably(t *testing.T, d storetest.Disk, count int, request proto.Message) {
+	command, err := state.Internal(request)
+	must(t, err)
+	for range count {
+		entry := &raftpb.Entry{Index: new(d.LastIndex() + 1), Term: new(uint64(1)), Data: command}
+		applied := make(chan struct{})
+		d.Append([]*raftpb.Entry{entry}, nil)
+		d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
+		<-applied
+	}
+	must(t, errors.Join(d.Log.Sync(), d.Backend.Flush(t.Context())))
+}
+
+func TestTheLogWaitsForAnAbsentVoterWhileItIsCheaperThanTheFile(t *testing.T) {
+	const entryBytes = 128 << 10
+	d := storetest.Found(t, store.Retention{}, self)
+	put := &pb.PutRequest{Key: []byte("key"), Value: make([]byte, entryBytes)}
+	rand.Read(put.Value)
+	writeDurably(t, d, 60, put)
+	left := d.LastIndex()
+	writeAndTrim := func(count int) {
+		writeDurably(t, d, count, put)
+		d.Retain(2 * entryBytes)
+		d.Trim(d.LastIndex(), store.NoHold, 5, left, d.LastIndex())
+	}
+
+	writeAndTrim(20)
+	if first := d.FirstIndex(); first > left || first < left-3 {
+		t.Errorf("the log starts at %d, for a voter that left at %d", first, left)
+	}
+	writeAndTrim(20)
+	if kept := d.LastIndex() - d.FirstIndex(); kept > 3 {
+		t.Errorf("%d entries are kept for a voter that lacks two fifths of the file", kept)
+	}
+}
+
 func TestAPeerHoldsTheLogUntilThatIsTwiceTheFile(t *testing.T) {
 	d := storetest.Found(t, store.Retention{Every: 10, Keep: 2}, self)
 	writeAndTrim := func(count int, request proto.Message) {
-		command, err := state.Internal(request)
-		must(t, err)
-		for range count {
-			entry, applied := &raftpb.Entry{Index: new(d.LastIndex() + 1), Term: new(uint64(1)), Data: command}, make(chan struct{})
-			d.Append([]*raftpb.Entry{entry}, nil)
-			d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
-			<-applied
-		}
-		must(t, errors.Join(d.Log.Sync(), d.Backend.Flush(t.Context())))
+		writeDurably(t, d, count, request)
 		for range 2 {
 			d.ShrinkLeastHeld()
 			d.Trim(d.LastIndex(), 1)

@@ -15,6 +15,9 @@ const (
 	// these bounds: past that, sending the file is cheaper than the log.
 	minRetained = 64 << 20
 	maxRetained = 512 << 20
+	// It keeps more for a voter that is away or behind, up to one part in replayShare of the file. Replaying that
+	// writes about as much as taking the file. See journal/decisions/swap/keeping-the-log-for-an-absent-voter.md.
+	replayShare = 3
 	// A peer that is catching up may hold heldFiles times the storage file, or leastHeld if that is more.
 	// One that could ever follow the log takes a file faster than the log grows, so it needs under one.
 	heldFiles = 2
@@ -36,7 +39,9 @@ type Retention struct {
 
 type trimmer struct {
 	Retention
-	leastHeld       int64 // the constant, except in tests
+	// These are the constants, except in tests.
+	leastHeld, minRetained, maxRetained int64
+
 	lastCut, target uint64
 	// mayHold is the oldest index that a peer may hold.
 	mayHold  uint64
@@ -48,11 +53,12 @@ type trimmer struct {
 
 // Trim drops the entries that are no longer needed. It goes no further than
 // applied, nor than the storage file, and spares the entries after hold if it
-// can. It does not block, and must not be called concurrently.
-func (s *Store) Trim(applied, hold uint64) {
+// can. It also spares those after each awaited index, while they are cheaper than a file.
+// It does not block, and must not be called concurrently.
+func (s *Store) Trim(applied, hold uint64, awaited ...uint64) {
 	t := &s.trimmer
 	if time.Since(t.measured) >= measureInterval {
-		s.measureLog(hold)
+		s.measureLog(hold, awaited)
 	} else if t.Every == 0 {
 		return
 	}
@@ -71,16 +77,34 @@ func (s *Store) Trim(applied, hold uint64) {
 	s.saveBoundaries()
 }
 
-func (s *Store) measureLog(hold uint64) {
+func (s *Store) measureLog(hold uint64, awaited []uint64) {
 	t := &s.trimmer
 	t.measured, t.mayHold = time.Now(), 0
 	_, inUse := s.Backend.Size()
 	if t.Every == 0 {
-		t.target = s.Log.KeepFrom(min(max(inUse, minRetained), maxRetained))
+		t.target = s.Log.KeepFrom(s.retained(inUse, awaited))
 	}
 	if hold < t.target {
-		t.mayHold = s.Log.KeepFrom(t.mostHeld(inUse, s.LogSize(), vfs.Free(s.Dir.Live().Log())))
+		t.mayHold = s.Log.KeepFrom(s.roomToHold(inUse))
 	}
+}
+
+// retained returns how many bytes of log to keep beside a file of this size.
+func (s *Store) retained(file int64, awaited []uint64) int64 {
+	t := &s.trimmer
+	bytes := min(max(file, t.minRetained), t.maxRetained)
+	for _, index := range awaited {
+		// The voter may not have synced all that it last reported.
+		needed := s.Log.Weight(index, math.MaxUint64) + t.minRetained
+		if needed > bytes && index+1 >= s.FirstIndex() && needed <= min(file/replayShare, s.roomToHold(file)) {
+			bytes = needed
+		}
+	}
+	return bytes
+}
+
+func (s *Store) roomToHold(file int64) int64 {
+	return s.trimmer.mostHeld(file, s.LogSize(), vfs.Free(s.Dir.Live().Log()))
 }
 
 // LogSize returns the bytes of the entries that the log keeps.

@@ -65,8 +65,10 @@ const (
 
 // For retire.go.
 const (
-	// retirePause follows each retireStep of an old file that is freed, which leaves the disk to the log's syncs.
-	retirePause = 5 * time.Millisecond
+	// Each retireStep of an old file that is freed is followed by a pause of retireRest times as long, within these
+	// bounds. That leaves the disk to the replay, and to the log's syncs.
+	retireRest                           = 3
+	leastRetirePause, longestRetirePause = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // For supply.go.
