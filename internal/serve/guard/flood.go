@@ -59,6 +59,12 @@ func (f *floodWatch) floods(units int, now time.Time) bool {
 	return units >= torrentUnits || stood >= floodTime && now.Sub(f.until) < floodTime && now.After(f.pardonEnds)
 }
 
+// standsOut reports whether a user's units are enough to have made the queue, beside the others' that are under way.
+// They are not if the others get as many done within smallShare. Holding back one of many equals would spare nobody.
+func (f *floodWatch) standsOut(units, others int) bool {
+	return time.Duration(units)*max(f.took, slowWrite) > time.Duration(others)*smallShare
+}
+
 // pardons reports whether a user who is held back, with so many units outstanding, is a load after all. One that made
 // writes slow is not: a flood whose client is short of processors piles up too.
 func (f *floodWatch) pardons(units int, by *bound) bool {

@@ -97,6 +97,7 @@ type gate struct {
 	mu      sync.Mutex
 	users   map[string]*share
 	spare   []*share
+	units   int // under way, of all users
 	waiting int
 	company company
 	flood   floodWatch
@@ -182,7 +183,7 @@ func (g *gate) shareOf(user string) *share {
 // suspect sets a bound if a user with much under way floods, and is not alone.
 func (g *gate) suspect(s *share, c state.Credential) {
 	switch now := time.Now(); {
-	case !g.flood.floods(s.units, now):
+	case !g.flood.floods(s.units, now), !g.flood.standsOut(s.units, g.units-s.units):
 	case g.company.present(now):
 		g.bound, g.flood.peak = newBound(s.units, now), max(g.flood.peak, s.units)
 	default:
@@ -196,6 +197,7 @@ func (g *gate) hasRoom(s *share, t *Ticket) bool {
 
 func (g *gate) pass(s *share, t *Ticket) {
 	t.ahead, s.units = s.units, s.units+t.units
+	g.units += t.units
 	if t.share, t.since = s, (time.Time{}); g.bound != nil || t.ahead >= floodUnits || g.flood.samples() {
 		t.since = time.Now()
 	}
@@ -211,6 +213,7 @@ func (g *gate) leave(t *Ticket) {
 	g.mu.Lock()
 	t.share, s.units = nil, s.units-t.units
 	s.stretch.ended += t.units
+	g.units -= t.units
 	if g.bound == nil && t.ahead >= floodUnits {
 		g.flood.observe(t.since, time.Now(), t.ahead)
 	} else if g.bound == nil && !t.since.IsZero() {

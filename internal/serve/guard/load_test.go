@@ -64,6 +64,25 @@ func TestALoadThatSlowsWritesIsHeldBackOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestNoneOfManyEqualLoadsIsHeldBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const users = 8
+		m := newModel(3*time.Millisecond, 10*time.Microsecond)
+		m.crowding = 250 * time.Microsecond
+		m.offer("early", 1000, time.Second)()
+		var loads []func() []time.Duration
+		for user := range users {
+			loads = append(loads, m.offer(fmt.Sprint("busy-", user), 1400, 2*time.Second))
+		}
+		for _, await := range loads {
+			took := await()
+			if longest := took[len(took)-1]; longest > 70*time.Millisecond {
+				t.Errorf("a write took %v", longest)
+			}
+		}
+	})
+}
+
 // A flood whose client is the limit comes at an even rate, until all of its writes are outstanding.
 //
 // Promises: access-16.

@@ -24,6 +24,8 @@ const (
 	floodUnits = 64
 	floodTime  = 200 * time.Millisecond
 	slowWrite  = 10 * time.Millisecond
+	// smallShare is the time that a user's writes under way must be worth, at the rate of all other users'.
+	smallShare = 25 * time.Millisecond
 	// pardonTime, or that of basesPerProbe writes in a row, follows a bound that proved to hold back no flood.
 	pardonTime = time.Second
 )
