@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"errors"
 	"math"
 	"runtime"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/batch"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
@@ -57,7 +55,7 @@ func waitingLists(t *testing.T, lists int, lagging bool, while time.Duration) (a
 		runtime.ReadMemStats(&after)
 		asked, allocated = upstream.reads.Load(), after.TotalAlloc-before.TotalAlloc
 		all.Wait()
-		storetest.Equal(t, "turns in use afterwards", len(r.listers), 0)
+		storetest.Equal(t, "turns in use afterwards", r.listers.turns, 0)
 	})
 	return asked, allocated
 }
@@ -79,7 +77,7 @@ func TestListsTakeTurnsWhileTheFileLags(t *testing.T) {
 // waitBehind returns how long a call waits for its turn behind so many that never end.
 func waitBehind(t *testing.T, slow int) (waited time.Duration, served bool) {
 	synctest.Test(t, func(t *testing.T) {
-		c := make(crowd, crowdWidth)
+		var c crowd
 		var all sync.WaitGroup
 		for range slow {
 			all.Go(func() { c.awaitTurn(t.Context()) })
@@ -107,11 +105,36 @@ func TestAListBehindThousandsWaitsAtMost500ms(t *testing.T) {
 }
 
 func TestAListBehindThousandsIsServed(t *testing.T) {
-	var fault error
 	if _, served := waitBehind(t, 4000); !served {
-		fault = errors.New("it got no turn")
+		t.Error("it got no turn")
 	}
-	knownbug.Fails(t, fault)
+}
+
+func TestNoListIsRefusedWhileListsAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c crowd
+		var all sync.WaitGroup
+		var refused, underWay, most atomic.Int64
+		for range 4000 {
+			all.Go(func() {
+				end := c.awaitTurn(t.Context())
+				if end == nil {
+					refused.Add(1)
+					return
+				}
+				if now := underWay.Add(1); now > crowdWidth {
+					most.Store(now)
+				}
+				time.Sleep(10 * time.Millisecond)
+				underWay.Add(-1)
+				c.noteAnswer()
+				end()
+			})
+		}
+		all.Wait()
+		storetest.Equal(t, "lists refused", refused.Load(), 0)
+		storetest.Equal(t, "lists under way, if too many", most.Load(), 0)
+	})
 }
 
 func TestListsThatGetNoTurnDoNotComeAllAtOnce(t *testing.T) {

@@ -151,7 +151,6 @@ func New(life context.Context, o Options) *Reader {
 		memory: o.Memory, copying: make(chan struct{}, max(cores.Most()/2, 2)),
 		sharers:    workers.NewPool(),
 		yielding:   make(chan struct{}, max(cores.Most()/2, 1)),
-		listers:    make(crowd, crowdWidth),
 		roundCount: declare.Counter("swapline_read_rounds_total", "Read indexes asked for."),
 		refused:    declare.Counter("swapline_refused_reads_total", "Reads refused for want of a leader, of a replica that is up to date or of a quick disk."),
 		forwarded:  o.Forwarded,

@@ -121,8 +121,12 @@ const (
 	// longestTurn is when a call that is still on its way makes room for the next. It has a long
 	// range, a distant helper or no memory, and would otherwise keep quick ones waiting.
 	longestTurn = 25 * time.Millisecond
-	// turnTimeout is the longest wait for a turn. The client then does better at a replica that does not lag.
-	turnTimeout = 200 * time.Millisecond
+	// A line is long once its oldest list has waited for longLine.
+	longLine = 100 * time.Millisecond
+	// A list that waits for a turn is refused if no list has been answered for standstill, or after turnTimeout.
+	// Its client then does better at a replica that does not lag.
+	standstill  = 200 * time.Millisecond
+	turnTimeout = 3 * time.Second
 )
 
 // For pieces.go.
