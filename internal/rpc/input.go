@@ -29,6 +29,14 @@ type pass struct {
 	offered  int        // calls that inline handlers have been offered
 }
 
+// add sums up what a share of the pass has found.
+func (p *pass) add(share *pass) {
+	p.sawEager = p.sawEager || share.sawEager
+	p.calls += share.calls
+	p.requests += share.requests
+	p.unasked += share.unasked
+}
+
 // parser is the working memory for input. The poller lends one to each
 // connection for its turn, so that none needs its own.
 type parser struct {

@@ -106,7 +106,7 @@ func TestPoolsAreSizedForEveryProcessor(t *testing.T) {
 	runtime.GOMAXPROCS(4 * processorsPerShare)
 	cores.Use(2)
 	f := start(t, setup{})
-	if shares, slots := len(f.poller.shares), len(f.handshakes.free); shares != 4 || slots != 2*processorsPerShare {
+	if shares, slots := len(f.poller.crew.shares), len(f.handshakes.free); shares != 4 || slots != 2*processorsPerShare {
 		t.Errorf("a server that starts on few processors has %d shares and %d slots for handshakes", shares, slots)
 	}
 }

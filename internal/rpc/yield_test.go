@@ -72,7 +72,7 @@ func TestALongPassGivesWayAfterEachStretch(t *testing.T) {
 	c, detach := f.attach(&slowFD{memoryFD{perSend: writeSize}, work})
 	defer detach()
 	onOneProcessor(t, func(*testing.T) {
-		p := &poller{conns: map[int]*conn{0: c}, shares: make([]share, 1)}
+		p := &poller{conns: map[int]*conn{0: c}, crew: newCrew(nil, 1)}
 		p.serve(make([]unix.EpollEvent, stretches*visitsEach), pass{})
 	})
 	work.expectYields(t, stretches)
