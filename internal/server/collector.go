@@ -9,6 +9,7 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -32,8 +33,8 @@ const (
 	cheapMarking   = 48 << 20
 	sparePerMarked = 10
 	spareHeap      = 2 << 30
-	// It also has two reserves, each reserveShare of its full size if that much is spare. One puts a collection
-	// off while a fleet connects, and the other is for what is allocated during a collection.
+	// It also has two reserves, each reserveShare of its full size if that much is spare. One lets a collection
+	// be put off, and the other is for what is allocated during it.
 	reserveShare = 0.2
 
 	// usualPercent is Go's own setting, and the least that pacing chooses.
@@ -105,27 +106,35 @@ func (p heapPlan) percent() int {
 	return max(int(100*p.wholeRoom()/max(p.live, leastHeap))/step*step, usualPercent)
 }
 
-// due reports whether a dear heap should be collected, now that it has grown so far.
-// A fleet that connects makes much garbage, just when no processor is free to collect it.
-func (p heapPlan) due(grown float64, rushing bool) bool {
-	if rushing {
-		return grown >= p.room+p.reserve
+// A trigger decides when a dear heap is collected. It puts that off for as long as the first reserve lasts,
+// while a fleet connects, since that makes much garbage just when no processor is free. It also hesitates, for
+// a time that is drawn for each collection. Replicas would otherwise all collect at once, as they have the same load.
+type trigger struct {
+	plan       heapPlan
+	hesitation time.Duration
+	unwanted   time.Time // the last time that no collection was wanted
+}
+
+func (t *trigger) due(grown float64, rushing bool, now time.Time) bool {
+	if grown < t.plan.room || rushing {
+		t.unwanted = now
 	}
-	return grown >= p.room
+	return grown >= t.plan.room+t.plan.reserve || now.Sub(t.unwanted) > t.hesitation
 }
 
 // awaitCollection returns once one has ended, and starts it if the plan says so. It reports false if ctx ends first.
 func (p *pacer) awaitCollection(ctx context.Context) bool {
 	collected := nextCollection()
+	start := trigger{plan: p.plan, hesitation: rand.N(longestHesitation), unwanted: time.Now()}
 	for {
 		var look <-chan time.Time
 		if p.plan.reserve > 0 {
 			look = time.After(heapPoll)
 		}
 		select {
-		case <-look:
+		case now := <-look:
 			grown := readMetrics(allocatedMetric)[0] - p.allocated
-			if p.plan.due(float64(grown), cores.Rushing()) {
+			if start.due(float64(grown), cores.Rushing(), now) {
 				runtime.GC()
 				return true
 			}

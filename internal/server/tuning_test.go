@@ -76,12 +76,18 @@ func TestThePacerSetsTheRuntime(t *testing.T) {
 func TestADearHeapIsCollectedWellBeforeItsGoalAndLaterInARush(t *testing.T) {
 	const mb = 1 << 20
 	plan := heapSize{400 * mb, 148 * mb, 100 * mb}.plan(smallHeap, spareHeap)
-	for _, c := range []struct {
+	now := time.Now()
+	start := trigger{plan: plan, hesitation: 1500 * time.Millisecond, unwanted: now}
+	for second, c := range []struct {
 		grown        float64
-		calm, inRush bool
-	}{{1300 * mb, false, false}, {1400 * mb, true, false}, {1760 * mb, true, true}} {
-		if plan.due(c.grown, false) != c.calm || plan.due(c.grown, true) != c.inRush {
-			t.Errorf("%+v is wrong for %+v", c, plan)
+		rushing, due bool
+	}{
+		{1300 * mb, false, false}, {1300 * mb, false, false}, {1400 * mb, false, false}, {1400 * mb, false, true},
+		{1700 * mb, true, false}, {1700 * mb, false, false}, {1700 * mb, false, true}, {1760 * mb, true, true},
+	} {
+		now = now.Add(time.Second)
+		if start.due(c.grown, c.rushing, now) != c.due {
+			t.Errorf("second %d: %+v is wrong for %+v", second, c, plan)
 		}
 	}
 
