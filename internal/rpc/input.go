@@ -93,6 +93,7 @@ func (c *conn) takeTurn(p *parser) {
 		p.unasked++
 	}
 	if err != nil {
+		c.noteHangUp()
 		c.close()
 		return
 	}
@@ -100,6 +101,14 @@ func (c *conn) takeTurn(p *parser) {
 		p.sawEager = true // a large reply is waiting on the poller
 	}
 	c.flush()
+}
+
+// noteHangUp has nothing more sent if the client has closed its socket. TLS would
+// say farewell, and the packet and the reset that answers it cost as much as a read.
+func (c *conn) noteHangUp() {
+	if c.tls != nil && c.sock.err == nil {
+		_, c.sock.err = c.sock.fd.receive(c.parser.ciphertext)
+	}
 }
 
 func (c *conn) read() error {

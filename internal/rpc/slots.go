@@ -3,6 +3,7 @@ package rpc
 // A handshake takes as much of a processor as twenty reads, and a fleet that reconnects asks for thousands at once.
 // So a handshake computes only while it holds a slot, and the slots follow the time that reads leave over. Up to half
 // of the processors have one. Half of the slots close whenever reads are delayed, and they open again one by one.
+// If even the last one is too much, it rests for half of the time.
 
 import (
 	"runtime"
@@ -13,14 +14,19 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
+// leastForRests is how many slots it takes for the last one to rest. A small replica lets clients in slowly as it is.
+const leastForRests = 2
+
 type handshakeSlots struct {
 	// hurtsReads reports whether reads have been waiting for processors since then.
 	hurtsReads func(since time.Time) bool
 
 	mu        sync.Mutex
 	all, open int
-	reviewed  time.Time
-	free      []*cores.Turn
+	// restingSince is set while the last slot rests. It is when that last went back to work.
+	restingSince time.Time
+	reviewed     time.Time
+	free         []*cores.Turn
 	// begun wait for a later step, and go first: their first steps would otherwise be wasted.
 	// Both lists are in order of arrival.
 	begun, fresh []slotRequest
@@ -63,8 +69,25 @@ func (h *handshakeSlots) ask(begun bool) <-chan *cores.Turn {
 func (h *handshakeSlots) give(slot *cores.Turn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	now := time.Now()
+	if !h.restingSince.IsZero() && now.Sub(h.restingSince) >= slotRest {
+		h.restingSince = now.Add(slotRest)
+		time.AfterFunc(slotRest, func() { h.giveRested(slot) })
+		return
+	}
 	h.free = append(h.free, slot)
-	h.grant(time.Now())
+	h.grant(now)
+}
+
+func (h *handshakeSlots) giveRested(slot *cores.Turn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	if !h.restingSince.IsZero() {
+		h.restingSince = now
+	}
+	h.free = append(h.free, slot)
+	h.grant(now)
 }
 
 // grant hands out the slots that are open. It needs no timer:
@@ -84,10 +107,16 @@ func (h *handshakeSlots) review(now time.Time) {
 	if periods == 0 {
 		return
 	}
-	if h.hurtsReads(now.Add(-slotReview)) {
+	hurts, resting := h.hurtsReads(now.Add(-slotReview)), !h.restingSince.IsZero()
+	switch {
+	case hurts && h.open > 1:
 		inUse := h.all - len(h.free)
 		h.open = max(min(h.open, inUse+1)/2, 1)
-	} else {
+	case hurts && !resting && h.all >= leastForRests:
+		h.restingSince = now
+	case !hurts && resting:
+		h.restingSince = time.Time{}
+	case !hurts:
 		// The process may be using fewer processors than it was given.
 		h.open = min(h.open+periods, h.all, max(runtime.GOMAXPROCS(0)/2, 1))
 	}

@@ -1,12 +1,13 @@
 package rpc
 
 import (
+	"math"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/swapline/swapline/internal/cores"
 )
 
 func TestBegunHandshakesGoFirstAndThenTheOldest(t *testing.T) {
@@ -41,25 +42,52 @@ func TestTheLatestHandshakeGetsTheNextSlotOnceTheLineIsStale(t *testing.T) {
 func TestSlotsCloseWhileReadsAreDelayed(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	synctest.Test(t, func(t *testing.T) {
-		delayed := false
-		h := newHandshakeSlots(func(time.Time) bool { return delayed })
-		var waiting []<-chan *cores.Turn
-		for range 100 {
-			waiting = append(waiting, h.ask(false))
+		const step = time.Millisecond / 2
+		var delayed, over atomic.Bool
+		var steps atomic.Int64
+		h := newHandshakeSlots(func(time.Time) bool { return delayed.Load() })
+		var crowd sync.WaitGroup
+		for range 20 {
+			crowd.Go(func() {
+				for !over.Load() {
+					slot := <-h.ask(false)
+					time.Sleep(step)
+					steps.Add(1)
+					h.give(slot)
+				}
+			})
 		}
-		for i, step := range []struct {
+		time.Sleep(step / 2)
+		for i, period := range []struct {
 			delayed bool
-			inUse   int
-		}{{false, 4}, {true, 2}, {true, 1}, {true, 1}, {false, 2}, {false, 3}, {false, 4}, {false, 4}} {
-			delayed = step.delayed
-			time.Sleep(slotReview)
-			for range h.all - len(h.free) { // each handshake that is computing ends
-				h.give(<-waiting[0])
-				waiting = waiting[1:]
-			}
-			if inUse := h.all - len(h.free); inUse != step.inUse {
-				t.Errorf("step %d: %d slots are in use, want %d", i, inUse, step.inUse)
+			busy    float64 // slots, on average
+		}{
+			{false, 4}, {true, 2}, {true, 1}, {true, 0.5}, {true, 0.5},
+			{false, 1}, {false, 2}, {false, 3}, {false, 4}, {false, 4},
+		} {
+			began := h.nextReview(period.delayed, &delayed)
+			before := steps.Load()
+			time.Sleep(slotReview * 4 / 5)
+			busy := float64(steps.Load()-before) * float64(step) / float64(time.Since(began))
+			if math.Abs(busy-period.busy) > 0.15 {
+				t.Errorf("period %d: %.2f slots were busy, want %v", i, busy, period.busy)
 			}
 		}
+		over.Store(true)
+		crowd.Wait()
 	})
+}
+
+// nextReview returns just after the slots have heard whether reads are delayed.
+func (h *handshakeSlots) nextReview(are bool, delayed *atomic.Bool) time.Time {
+	reviewed := func() time.Time {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return h.reviewed
+	}
+	delayed.Store(are)
+	for last := reviewed(); reviewed().Equal(last); {
+		time.Sleep(time.Millisecond)
+	}
+	return time.Now()
 }

@@ -100,6 +100,8 @@ const (
 const (
 	// slotReview is a few read rounds, which show the effect of the last change.
 	slotReview = 25 * time.Millisecond
+	// A slot that rests does so for slotRest at a time, which Go's timers can keep to.
+	slotRest = 3 * time.Millisecond
 	// staleHandshake is a fifth of the time for which clients usually wait.
 	staleHandshake = time.Second
 )
