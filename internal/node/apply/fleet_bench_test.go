@@ -49,6 +49,9 @@ func (*kubernetes) rate() float64 {
 	return float64(*fleetMachines) * (heartbeatWrites + objectWrites + waveWrites) / 1000
 }
 
+// period returns the revisions between two compactions.
+func (k *kubernetes) period() int64 { return int64(k.rate() * fleetHistory.Seconds()) }
+
 // put writes a key. Keys are in the order of their numbers, and each keeps its size.
 func (k *kubernetes) put(number int) Entry {
 	const perPrefix = 100
@@ -87,8 +90,7 @@ func (k *kubernetes) load() Entry { return k.put(int(k.revision - 1)) }
 // next is the fleet's next write, or a compaction.
 func (k *kubernetes) next() Entry {
 	const skew, prime = 0.7, 2654435761
-	period := int64(k.rate() * fleetHistory.Seconds())
-	if k.revision >= k.compacted+period {
+	if k.revision >= k.compacted+k.period() {
 		floor := k.compacted
 		k.compacted = k.revision
 		return k.entry(&pb.CompactionRequest{Revision: floor})
@@ -198,6 +200,9 @@ func BenchmarkFleet(b *testing.B) {
 	k.revision = max(m.mark().Revision, 1)
 	k.write(*benchKeys+*coldKeys+1-int(k.revision), 0, k.load)
 	k.compacted = k.revision
+	if floor := m.mark().Floor; floor > 0 { // an earlier run has left the file
+		k.compacted = min(floor+k.period(), k.revision)
+	}
 	for range *fleetPhases {
 		b.Run("flat-out", func(b *testing.B) { k.measure(b, *flatOutWrites, 0) })
 	}
