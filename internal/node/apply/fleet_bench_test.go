@@ -119,9 +119,13 @@ func (r previousReader) Applied(view *backend.View, effects state.Effects) {
 	view.Retain()
 	r.busy <- struct{}{}
 	go func() {
-		for _, event := range effects.Events {
-			if _, err := state.Previous(view, event); err != nil {
-				r.t.Error(err)
+		var encoder state.EventEncoder
+		for events := range slices.Chunk(effects.Events, backend.MostExpected) {
+			state.ExpectPrevious(view, events)
+			for _, event := range events {
+				if _, err := encoder.Measure(event, view); err != nil {
+					r.t.Error(err)
+				}
 			}
 		}
 		view.Release()

@@ -58,7 +58,13 @@ func (d *delivery) full() bool {
 
 // offerAll offers the events from a revision on.
 func (d *delivery) offerAll(events []state.Event, from int64) {
-	for _, event := range events {
+	view, inView := d.reader.(*backend.View)
+	readBefore, expected := d.previousRead, 0
+	for i, event := range events {
+		// Where most events need their previous values, looking for several at once is cheaper.
+		if inView && i >= expected && d.previousRead-readBefore > (i+1)/2 {
+			expected = i + state.ExpectPrevious(view, events[i:])
+		}
 		if event.Kv.ModRevision >= from {
 			d.offer(event)
 		}

@@ -12,6 +12,8 @@ import (
 type encoder struct {
 	reader backend.Reader // holds the events' previous versions
 	writer state.EventEncoder
+	// previousRead counts the events whose previous versions have been read.
+	previousRead int
 
 	// Or else an excerpt has them encoded.
 	lent   *excerpt
@@ -34,6 +36,7 @@ func (e *encoder) measure(event state.Event, withPrevious bool) int {
 	var previousIn backend.Reader
 	if withPrevious {
 		previousIn = e.reader
+		e.previousRead++
 	}
 	size, err := e.writer.Measure(event, previousIn)
 	e.fail(err)

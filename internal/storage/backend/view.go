@@ -1,6 +1,10 @@
 package backend
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/swapline/swapline/internal/storage/btree"
+)
 
 // A View is the state at one applied index. It is a Reader for any number of
 // goroutines, and never changes.
@@ -118,4 +122,17 @@ func (h *Handle) Room() <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.room
+}
+
+// A RecordID is the key of a record as two numbers: its first eight bytes, and its last four.
+type RecordID = btree.ID
+
+// MostExpected is how many records Expect takes at once.
+const MostExpected = btree.MostExpected
+
+// Expect makes reading some records soon a little cheaper. It never waits for the disk.
+func (v *View) Expect(records []RecordID) {
+	if !v.expired() {
+		v.base.snapshot.Expect(records)
+	}
 }

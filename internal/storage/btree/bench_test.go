@@ -79,6 +79,20 @@ func BenchmarkLookup(b *testing.B) {
 			}
 		}
 	})
+	b.Run("records-expected", func(b *testing.B) {
+		ids := make([]ID, MostExpected)
+		for i := 0; b.Loop(); i = (i + 1) % len(ids) {
+			if i == 0 {
+				for j := range ids {
+					ids[j].Major = 1 + rand.Uint64N(s.lastRecord.Major)
+				}
+				s.Expect(ids)
+			}
+			if record, err := s.Record(ids[i], &w); record == nil {
+				b.Fatal(err)
+			}
+		}
+	})
 	b.Run("record", func(b *testing.B) {
 		for b.Loop() {
 			if record, err := s.Record(ID{Major: 1 + rand.Uint64N(s.lastRecord.Major)}, &w); record == nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -248,6 +249,9 @@ func (m model) compare(s *Snapshot, random *rand.Rand) error {
 
 func (m model) compareRecords(s *Snapshot, random *rand.Rand) error {
 	ids := m.ids()
+	for some := range slices.Chunk(append([]ID{{}, {Major: math.MaxInt64}}, ids...), MostExpected) {
+		s.Expect(some)
+	}
 	for _, id := range ids {
 		for _, id := range []ID{id, {id.Major, id.Minor + 1}, {Major: id.Major - 1}} {
 			if got, err := s.Record(id, nil); err != nil {

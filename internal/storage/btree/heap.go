@@ -3,6 +3,7 @@ package btree
 import (
 	"io"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
@@ -84,13 +85,15 @@ func (h *heap) replace(i, j int, extents []*extent) {
 
 // holder returns the place of the last extent that starts at or before id, or -1.
 func (h *heap) holder(id ID) int {
-	low, high := 0, len(h.firsts)
-	for low < high {
-		if middle := (low + high) / 2; h.firsts[middle].Compare(id) <= 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
+	// Which half comes next cannot be predicted, so it is chosen by arithmetic and not by a branch.
+	low := 0
+	for left := len(h.firsts); left > 0; {
+		half := (left + 1) / 2
+		first := &h.firsts[low+half-1]
+		_, after := bits.Sub64(uint64(id.Minor), uint64(first.Minor), 0)
+		_, after = bits.Sub64(id.Major, first.Major, after)
+		low += half & (int(after) - 1)
+		left -= half
 	}
 	return low - 1
 }
@@ -124,16 +127,29 @@ type spot struct {
 	tableCursor
 }
 
-// find looks for a live record in a pool's heaps, the likelier one first.
-func (s *spot) find(pool []heap, id ID) error {
-	var places [heapCount - recordHeap]int
+// poolPlaces has the place of the extent that would hold an ID, or -1, for each heap of a pool.
+type poolPlaces [heapCount - recordHeap]int
+
+func placesOf(pool []heap, id ID) poolPlaces {
+	places := poolPlaces{-1, -1}
 	for i := range pool {
 		places[i] = pool[i].holder(id)
 	}
-	first := 0
-	if len(pool) > 1 && places[1] >= 0 && pool[1].density(places[1], id) > pool[0].density(places[0], id) {
-		first = 1
+	return places
+}
+
+// likelier returns the heap to look in first.
+func (p poolPlaces) likelier(pool []heap, id ID) int {
+	if p[1] >= 0 && pool[1].density(p[1], id) > pool[0].density(p[0], id) {
+		return 1
 	}
+	return 0
+}
+
+// find looks for a live record in a pool's heaps.
+func (s *spot) find(pool []heap, id ID) error {
+	places := placesOf(pool, id)
+	first := places.likelier(pool, id)
 	s.table = nil
 	for i := range pool {
 		s.heap = first ^ i

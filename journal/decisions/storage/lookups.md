@@ -52,3 +52,18 @@ since reading one needs a table.
 - Replaced pages leave the cache at the next commit. Batches and reads are still on the old commit when a new one ends, and would fetch them again.
 
 These three were not timed apart.
+
+## Previous values, and leaves that fit
+
+In the Kubernetes fleet, a watcher's previous values took 9% of a replica's CPU, and half of that was finding each record: about eight misses in a row, before the system call.
+Prefetching within one lookup had gained nothing, since each address depends on the last. But a batch of events names its records beforehand, so `Expect` takes sixteen along side by side.
+
+| | One at a time | Expected |
+|---|---|---|
+| `BenchmarkLookup`, 4 million records, µs for each; three runs | 3.9, 3.8, 3.9 | 3.0, 3.1, 3.0 |
+| `BenchmarkFleet -previous`, seconds spent finding 2.4 million records, and killing as many; one run | 3.7 | 2.7 |
+
+What is left is the system call, at 2 µs. Keeping ten seconds of heartbeats in memory would spare over half of those calls, for 150 MB at 250,000 machines. That was not built.
+
+While all leaves together take under half of the cache, each one that is read now goes there, and not one in eight. In the direct fleet's profile, half of the index's time had gone to leaves that were read again and again
+in the first seconds. It was not timed by itself.

@@ -80,3 +80,22 @@ again for ever. The first run on real replicas showed it. `TestCommandThatProves
 | The pass over all sessions at the end of an outage | 36 to 53 ms for 250,000, once an outage |
 | Authorising a keep-alive | One seek for each of the caller's permissions that holds a key of the lease, however many keys there are |
 | Changing a role's permissions | The size of that role, which the leader counts |
+
+## Deleted keys in a range
+
+A queue that is trimmed from its start leaves a deleted key in the index for each entry, until a compaction. Every walk visited them and counted them as work, so deleting ten keys behind a million was a job, and held up all writes for 0.5 s.
+
+The index's branches already count the live keys below them. A walk now passes over a subtree that has none, unless the file has a change that is newer than what the walk reads, since a deleted key may then have been live.
+Reads gain at any version. For writes it needed a new rule, as replicas must agree on what is long, and how much a walk can skip depends on each file's pages. So from cluster version 6 the applier counts no work for a deleted key.
+The leader's guess still counts each one that it meets, so a range in which live keys keep every leaf from being skipped is a job as before.
+
+## Letting other writes pass: not built
+
+A job's changes have the revision after the store's, so no other write can have a revision until it ends. Each way around that was too large to make safe beside the other changes to records.
+
+| Option | What stands in its way |
+|---|---|
+| Take the revision last | Records are named by their revision and kept in that order, so none could be written before the end |
+| Take it first, as an expiry does, and write the deletions behind later writes | A file would get records below its newest. The overlay, the sweep, outlines and the archive all rely on that not happening. Every place that derives an expiry's missing deletions assumes that they are in the newest revision |
+| One record for the whole range, and events derived from the revision before | The soundest. But every read, count, quota, lease list, hash and partial replica must then consult the ranges, and a key that is created again needs a link across a change that has no record |
+| Let more writes wait | It only moves the limit |

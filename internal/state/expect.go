@@ -1,0 +1,16 @@
+package state
+
+import "github.com/swapline/swapline/internal/storage/backend"
+
+// ExpectPrevious makes it cheaper to read the previous values of the first few events, and returns how many those are.
+func ExpectPrevious(view *backend.View, events []Event) (count int) {
+	events = events[:min(len(events), backend.MostExpected)]
+	records := make([]backend.RecordID, 0, backend.MostExpected)
+	for _, e := range events {
+		if e.previous.revision != 0 && e.undo == nil {
+			records = append(records, backend.RecordID{Major: uint64(e.previous.revision), Minor: e.previous.sub})
+		}
+	}
+	view.Expect(records)
+	return len(events)
+}
