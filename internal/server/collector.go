@@ -37,6 +37,13 @@ const (
 	// be put off, and the other is for what is allocated during it.
 	reserveShare = 0.2
 
+	// In a swap, any other heap keeps the runtime within swapGrowth times the memory that it held before. It would
+	// otherwise take the swap's garbage for a heavy load. But it may always grow to leastGrowth times what is
+	// live, beside runtimeOverhead, or it would be collected without a pause.
+	swapGrowth      = 1.1
+	leastGrowth     = 1.5
+	runtimeOverhead = 32 << 20
+
 	// usualPercent is Go's own setting, and the least that pacing chooses.
 	usualPercent = 100
 
@@ -52,7 +59,11 @@ func paceCollector(ctx context.Context) {
 	defer p.set(heapPlan{})
 	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap))
 	for p.awaitCollection(ctx) {
-		p.set(p.measure().plan(small, spare))
+		plan := p.measure().plan(small, spare)
+		if memory.Swapping() {
+			plan.heldBeforeSwap = p.plan.heldBeforeSwap
+		}
+		p.set(plan)
 	}
 }
 
@@ -84,6 +95,8 @@ type heapPlan struct {
 	live, room float64
 	// reserve is zero unless the heap is dear. The pacer then starts the collection itself.
 	reserve float64
+	// heldBeforeSwap is the runtime's memory when the swap began, or zero if there is none.
+	heldBeforeSwap float64
 }
 
 // plan takes the size that any heap may grow to, and the memory that is spare.
@@ -138,6 +151,10 @@ func (p *pacer) awaitCollection(ctx context.Context) bool {
 				runtime.GC()
 				return true
 			}
+		case <-memory.SwapsBegun():
+			plan := p.plan
+			plan.heldBeforeSwap = float64(heldMemory())
+			p.set(plan)
 		case <-collected:
 			return true
 		case <-ctx.Done():
@@ -164,18 +181,27 @@ func (p *pacer) set(plan heapPlan) {
 	if plan.percent() == before.percent() && plan.limit(p.givenLimit, 0) == before.limit(p.givenLimit, 0) {
 		return
 	}
-	samples := readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes")
-	debug.SetMemoryLimit(plan.limit(p.givenLimit, int64(samples[0]-samples[1])))
+	debug.SetMemoryLimit(plan.limit(p.givenLimit, heldMemory()))
 	debug.SetGCPercent(plan.percent())
 }
 
 // limit is never under the memory that the runtime holds, or some request would have to wait while that was given back.
 func (p heapPlan) limit(given, held int64) int64 {
-	if p.percent() == usualPercent {
-		return given
+	limit := given
+	if p.percent() > usualPercent {
+		planned := int64((p.live + p.wholeRoom()) * leastLimit / smallHeap)
+		limit = min(limit, max(leastLimit, planned, held))
 	}
-	planned := int64((p.live + p.wholeRoom()) * leastLimit / smallHeap)
-	return min(given, max(leastLimit, planned, held))
+	if p.heldBeforeSwap > 0 && p.reserve == 0 {
+		inSwap := int64(max(swapGrowth*p.heldBeforeSwap, leastGrowth*p.live+runtimeOverhead))
+		limit = min(limit, max(inSwap, held))
+	}
+	return limit
+}
+
+func heldMemory() int64 {
+	samples := readMetrics("/memory/classes/total:bytes", "/memory/classes/heap/released:bytes")
+	return int64(samples[0] - samples[1])
 }
 
 func readMetrics(names ...string) []uint64 {

@@ -59,6 +59,25 @@ func TestAHighGOGCComesWithAMemoryLimit(t *testing.T) {
 	}
 }
 
+func TestASwapKeepsToTheMemoryThatWasHeld(t *testing.T) {
+	const mb, given = 1 << 20, 8 << 30
+	for name, c := range map[string]struct {
+		plan  heapPlan
+		limit int64
+	}{
+		"with much garbage":   {heapPlan{live: 40 * mb, room: 200 * mb, heldBeforeSwap: 100 * mb}, 110 * mb},
+		"with more live":      {heapPlan{live: 100 * mb, heldBeforeSwap: 100 * mb}, 182 * mb},
+		"as large as it gets": {heapPlan{live: 40 * mb, room: 200 * mb, heldBeforeSwap: leastLimit}, leastLimit},
+		"dear": {
+			heapPlan{live: 256 * mb, room: 512 * mb, reserve: 128 * mb, heldBeforeSwap: 300 * mb}, 4 * leastLimit,
+		},
+	} {
+		if got := c.plan.limit(given, 0); got != c.limit {
+			t.Errorf("%s: the limit is %d MiB, want %d", name, got/mb, c.limit/mb)
+		}
+	}
+}
+
 func TestThePacerSetsTheRuntime(t *testing.T) {
 	const given = 2 << 30
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))

@@ -51,9 +51,8 @@ func TestACrowdOnFullProcessorsWaitsAtMost500ms(t *testing.T) {
 
 func TestWatchersThatListAgainDoNotDoubleASwapsMemory(t *testing.T) {
 	r := overloaded(t, "--scene forgotten --size 0.25 --scale 0.1 --data 100MB --warmup 0s --steady 3s --retain 3s --settle 2s --workers 2")
-	var fault error
-	if before, during := r.Summary.Steady.VictimMemory.Anonymous, r.Summary.During.VictimMemory.Anonymous; during >= 2*before {
-		fault = fmt.Errorf("the swapping replica's memory went from %v to %v", before, during)
+	before, during := r.Summary.Steady.VictimMemory.Anonymous, r.Summary.During.VictimMemory.Anonymous
+	if during >= 2*before {
+		t.Errorf("the swapping replica's memory went from %v to %v", before, during)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -109,6 +110,7 @@ func (r *Receiver) update(change func(*Progress)) {
 // the fault of the donor or the link. If an earlier Fetch from that donor broke
 // off, this one may get only the rest.
 func (r *Receiver) Fetch(ctx context.Context, conn net.Conn, minIndex uint64) (File, error) {
+	memory.NoteSwap()
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	r.update(func(p *Progress) { *p = Progress{Active: true, Phase: PhaseWaiting, Started: time.Now()} })
@@ -234,6 +236,7 @@ func (t *transfer) receive(ctx context.Context, offered offer) (broke bool, err 
 	})
 	var unwritten error
 	write := func(f frame) error {
+		memory.NoteSwap()
 		time.Sleep(t.precedence.pause(time.Since(file.began)))
 		unwritten = t.write(f)
 		return unwritten

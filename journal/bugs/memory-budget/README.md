@@ -17,7 +17,7 @@
 | [leaked-watchers-escape-the-budget](leaked-watchers-escape-the-budget.md) | Leaked watchers had no limit | fixed |
 | [lease-key-lists-fill-the-leaders-memory](lease-key-lists-fill-the-leaders-memory.md) | A lease's keys filled the leader's memory | fixed |
 | [lease-lists-escape-the-budget](lease-lists-escape-the-budget.md) | Lists of leases escaped the budget | fixed |
-| [listing-again-doubles-memory](listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again | open in part |
+| [listing-again-doubles-memory](listing-again-doubles-memory.md) | A swapping replica's memory doubled when its watchers listed again | fixed |
 | [reply-dropped-for-a-larger-one](reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one | replaced |
 | [reply-waits-for-its-own-requests-memory](reply-waits-for-its-own-requests-memory.md) | A reply waited for its own request's memory | fixed |
 | [slow-gateway-reader-refuses-other-lists](slow-gateway-reader-refuses-other-lists.md) | A slow reader of a large list in JSON had others' lists refused | fixed |

@@ -1,6 +1,6 @@
 # A swapping replica's memory doubled when its watchers listed again
 
-**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#watchers-that-list-again-can-double-a-swaps-memory).
+**Status:** fixed.
 
 **Found by** the benchmark's scene `forgotten`, in a model-run check of the promises.
 
@@ -30,7 +30,7 @@ against about 120 ms before the swap, so it comes close to the 500 ms that a swa
 **Tests.** `TestListsThatWaitForARoundHoldNoBuffers` (serve/read) fails without the fix, and `TestListsTakeTurnsWhileTheFileLags` holds the turns.
 `TestWatchersThatListAgainDoNotDoubleASwapsMemory` (lab/bench) runs the scene, which at its size fell just short of doubling before.
 
-**Still open on full processors.** A model-run test of the fix found that [slow lists kept their turns](../shared-queues/slow-lists-hold-every-turn.md), and ran the test's scene with both builds.
+**It stayed open on full processors.** A model-run test of the fix found that [slow lists kept their turns](../shared-queues/slow-lists-hold-every-turn.md), and ran the test's scene with both builds.
 
 | Cores | A turn lasts | The replica, MB |
 |---|---|---|
@@ -39,4 +39,17 @@ against about 120 ms before the swap, so it comes close to the 500 ms that a swa
 | 2 | Until the first piece | 87 → 118, 77 → 137 |
 | 2 | 25 ms at most | 76 → 128, **79 → 157**, 82 → 121, 75 → 142 |
 
-On two cores the peak comes within 1% of double, so the test could fail by chance. It is marked as a known issue again. Every run on two cores also failed the scans' gate.
+On two cores the peak comes within 1% of double, so the test could fail by chance. It was marked as a known issue again. Every run on two cores also failed the scans' gate.
+
+**The rest was the collector's pacer.** A heap profile at the peak had 62 MB live, against 38 MB before the swap. But the swap allocates about 100 MB a second, where the steady load made 10.
+The pacer took that for a heavy load, and let the heap grow toward 256 MiB. From the start of a transfer until 10 s after its end, the runtime's soft limit is now a tenth over what it held before.
+It is never under one and a half times what is live, and 32 MiB. A [heap that is dear to mark](../../decisions/load/dear-heaps.md) is left out: its reserve is a fifth of it.
+
+| The same scene, on two and three cores of a busy machine | The replica, MB |
+|---|---|
+| 286cadd5, one run | 109 → 145 |
+| Before this change | 127 → 171, 151 → 158, 141 → 172, 128 → 145, 127 → 151, 138 → 176 |
+| **After** | 133 → 147, 123 → 138, 123 → 135, 132 → 155 |
+
+The steady figures are higher than those above. The start reads the log at several hundred MB a second, and the pacer takes that for a load too. So this scene flatters both builds, and a replica that has long been idle was not measured.
+By the rule, one that held 95 MB would come to 125. The scans' gate still fails on two cores, as before. `TestASwapKeepsToTheMemoryThatWasHeld` (server) holds the rule.

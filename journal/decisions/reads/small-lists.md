@@ -30,3 +30,14 @@ Only those take turns. The checks of new watches ride in the same calls, so thei
 When every peer had lately been [taken for silent](../../bugs/slow-or-silent-peers/silent-peer-delays-a-list.md) and proved only slow, the first was waited for until its connection ended, after a second.
 Giving it up instead would refuse every list over links that deliver in bursts. Now its silence has the next one asked too, and the first answer counts.
 Over such links a first piece can cross up to three times. `TestHaltingPeersThatGoSilentDelayNoListByOver500ms` (serve/read) fails without that.
+
+## Large lists wait while the line moves
+
+A large list was refused once it had waited 200 ms for its turn. So a fleet that listed again had most of its lists refused, and so did anybody who came after it.
+Letting them all in by then would only bring back the crowd that turns are for. And 64 at a time already keep a helper busy, so they would finish no sooner.
+
+A list now waits for as long as others are being answered, up to 3 s. It is refused only if none has been for 200 ms, as when no helper answers. Once the line is 100 ms long the newest list goes first, so one that comes after the crowd does not wait for it.
+
+**Cost.** A list in the middle of a crowd can wait for over 200 ms, where its client would have gone to a replica that does not lag. This ran only on a virtual clock: no scene has thousands of lists of over 32 KiB.
+
+**Tests.** `TestAListBehindThousandsIsServed`, which was a known issue, and `TestNoListIsRefusedWhileListsAreAnswered` (serve/read).

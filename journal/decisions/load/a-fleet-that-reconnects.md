@@ -1,0 +1,3 @@
+# Letting in a fleet that reconnects
+
+**Status:** current.

@@ -1,0 +1,3 @@
+# The direct fleet, under real conditions
+
+**Status:** current.
