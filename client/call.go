@@ -122,6 +122,7 @@ func (c *call) round(ctx context.Context, l *link) error {
 	}
 	first, endFirst := context.WithCancel(ctx)
 	defer endFirst()
+	successes := l.successes.Load()
 	var second hedge
 	second.done = make(chan struct{})
 	timer := time.AfterFunc(delay, func() { c.hedge(ctx, l, &second, endFirst) })
@@ -139,7 +140,7 @@ func (c *call) round(ctx context.Context, l *link) error {
 		return err
 	case second.err == nil:
 		moveInto(c.reply, second.reply)
-		l.strike(c.strikesForLosing())
+		l.strikeIfStuck(c.strikesForLosing(), successes)
 		return nil
 	case conclusive(second.err):
 		return second.err
@@ -224,6 +225,7 @@ func (c *call) hedge(ctx context.Context, slow *link, h *hedge, endFirst context
 func (c *call) send(ctx context.Context, cancel context.CancelFunc, l *link, reply proto.Message, first bool) error {
 	l.expect(1)
 	defer l.expect(-1)
+	successes := l.successes.Load()
 	var t *token
 	var err error
 	if c.method != pb.Auth_Authenticate_FullMethodName {
@@ -233,12 +235,14 @@ func (c *call) send(ctx context.Context, cancel context.CancelFunc, l *link, rep
 		err = c.exchange(t.attach(ctx), cancel, l, reply, first)
 	}
 	switch {
+	case err == nil && c.stale:
+		l.pool.rounds.Store(0) // it says nothing of the link, since a replica that is cut off answers too
 	case err == nil:
 		l.succeeded()
 	case t.refusedBy(err):
 		c.tokenRefused.Store(true)
 	case ctx.Err() == nil && transient(err) && !overloaded(err):
-		l.strike(1)
+		l.strikeIfStuck(1, successes)
 	}
 	return err
 }

@@ -25,8 +25,8 @@ import (
 )
 
 // Fixed windows spare the ping with which gRPC follows each reply. A stream that is read slowly holds
-// its whole window in memory. This one carries 1 Gbit/s at 2 ms, and a larger message is not held to it.
-const streamWindow, connectionWindow = 256 << 10, 16 << 20
+// its whole window in memory. This one carries 4 Gbit/s at 2 ms, and a larger message is not held to it.
+const streamWindow, connectionWindow = 1 << 20, 16 << 20
 
 var errLinkEnded = errors.New("the connection has ended")
 
@@ -45,6 +45,7 @@ type link struct {
 	users         atomic.Int32
 	used, heard   atomic.Int64 // on the link's clock
 	strikes       atomic.Int32 // failures since the last success
+	successes     atomic.Int64
 	beingReplaced atomic.Bool
 
 	// owed counts the answers that are due, and busyUntil stands for the next event of a busy stream.

@@ -220,11 +220,20 @@ func (p *pool) confirm(ctx context.Context, l *link) bool {
 
 // succeeded notes that a call or a stream has worked.
 func (l *link) succeeded() {
+	l.successes.Add(1)
 	if l.strikes.Load() != 0 {
 		l.strikes.Store(0)
 	}
 	if l.pool.rounds.Load() != 0 {
 		l.pool.rounds.Store(0)
+	}
+}
+
+// strikeIfStuck is strike, unless some call has succeeded since the link had so many successes. A replica that gets
+// anything done is only busy. A move would send all its waiting calls again, to a cluster that has too many already.
+func (l *link) strikeIfStuck(failures int32, successes int64) {
+	if l.successes.Load() == successes {
+		l.strike(failures)
 	}
 }
 

@@ -173,6 +173,26 @@ func TestSlowReadsAreHedgedAndThenMove(t *testing.T) {
 	})
 }
 
+func TestABusyReplicaIsNotLeftWhileItGetsAnythingDone(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
+		busy := s.used.Load()
+		var readers sync.WaitGroup
+		busy.slow.Store(true)
+		for range 5 {
+			readers.Go(func() { timeRead(t, c, new(pb.RangeRequest)) })
+		}
+		synctest.Wait()
+		busy.slow.Store(false)
+		timeRead(t, c, new(pb.RangeRequest))
+		readers.Wait()
+		synctest.Wait()
+		timeRead(t, c, new(pb.RangeRequest))
+		if s.used.Load() != busy {
+			t.Error("the client has moved")
+		}
+	})
+}
+
 func TestASlowClusterGetsFewHedges(t *testing.T) {
 	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
 		for _, p := range s.puppets {

@@ -215,3 +215,19 @@ func TestEachGateCanFail(t *testing.T) {
 		}
 	}
 }
+
+func TestAKilledLeaderFailsNoCallThroughTheClient(t *testing.T) {
+	o := tiny(t, KillLeader)
+	o.Client, o.TLS, o.Auth, o.Settle, o.CompactEvery = "swapline", true, true, 3*time.Second, 0
+	r, err := Run(t.Context(), o)
+	requireRight(t, r, err)
+	for _, gate := range roamingGates(r) {
+		if !gate.Passed {
+			t.Error(r.Report())
+		}
+	}
+	r.Record.Rewatches++
+	if gates := roamingGates(r); gates[1].Passed {
+		t.Errorf("a watch that listed again passed: %v", gates)
+	}
+}
