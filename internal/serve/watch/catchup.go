@@ -89,10 +89,31 @@ func (h *Hub) catchUp() (more bool) {
 	case 0: // nor newcomers any other for ever
 		h.visited = h.passFrom(h.firstOf(mark, max(h.visited, hindmost)+1, hindmost+1, hindmost), view)
 	default:
-		h.passFrom(hindmost, view)
+		h.sweepOn(hindmost, view)
 	}
 	_, more = h.lowestReadable(0, mark)
 	return more
+}
+
+// A sweep is the hindmost cohort's way to the head.
+type sweep struct {
+	at int64 // where its last pass ended, or zero if that was at the head
+	// undercut is set once a new watcher has begun before that. The sweep then goes on without it,
+	// since a crowd that resumes over some seconds would have it start again and again until the last had come.
+	undercut bool
+}
+
+// sweepOn makes the sweep's next pass.
+func (h *Hub) sweepOn(hindmost int64, view *backend.View) {
+	from := hindmost
+	if h.sweep.undercut {
+		from = h.firstOf(view.Mark(), h.sweep.at, hindmost)
+	}
+	end := h.passFrom(from, view)
+	h.sweep = sweep{at: end, undercut: from != hindmost}
+	if end > h.head() {
+		h.sweep = sweep{}
+	}
 }
 
 // firstOf is lowestReadable for the first of these revisions that has a result.

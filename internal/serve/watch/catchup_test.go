@@ -35,3 +35,21 @@ func TestWatchersSpreadOverHistoryDoNotEachReadIt(t *testing.T) {
 		t.Errorf("%v passes over a history of %d", passes, length)
 	}
 }
+
+func TestACrowdThatKeepsResumingFromThePastHoldsUpNoneThatCameBefore(t *testing.T) {
+	const length = 20
+	f := newFixture(t, 0)
+	f.writeHistory(length)
+	s := newCrowdSink().join(f, 1, 1, hotKey)[0]
+	f.hub.await(func() {
+		const first = 1000
+		for id := int64(first); id < first+2*length; id++ {
+			s.create(permit{}, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 2, WatchId: id})
+			f.hub.catchUp()
+		}
+		if w := s.watchers[first]; w.behind() {
+			t.Errorf("after twice the passes that it needs, the first is at %d of %d", w.cursor(), f.hub.head())
+		}
+	})
+	f.awaitSent([]*Stream{s})
+}

@@ -104,6 +104,7 @@ type Hub struct {
 	promised []int64 // where each request to a peer that is under way began
 	visited  int64   // where the last pass ended of those that go round the cohorts
 	passes   int
+	sweep    sweep
 	pacer    pacer
 	// lentPause is the pause that the last delivery of borrowed events called for.
 	lentPause time.Duration
@@ -369,6 +370,7 @@ func (h *Hub) add(w *watcher) {
 	if w.outside {
 		h.outside.count++
 	}
+	h.sweep.undercut = h.sweep.undercut || !w.outside && w.next < h.sweep.at
 	if w.stream.creates++; w.stream.doubted() {
 		h.stall(w, w.next)
 	} else {

@@ -1,3 +1,58 @@
 # Sharing the link between events and replies
 
 **Status:** current.
+
+A replica that returns owes its watchers seconds of events. Each connection took up to 192 KiB of them at once, so 200 connections put 38 MB before every reply.
+On a link of 200 MB/s the read p99 was about 950 ms ([the bug](../../bugs/shared-queues/reads-wait-behind-events.md)). A trial with a token bucket brought that to 20 ms, but was told the link's rate.
+
+## How to find the link
+
+| Signal | Outcome |
+|---|---|
+| A stated rate, or the interface's speed | Not built. A cloud's cap shows in neither, and other traffic takes a changing part |
+| HTTP/2 pings, which measure just what a reply would wait | Not built. They include the client's own delay. The load generator leaves events unread for 70 ms at p99, and would have been starved of them |
+| A window for each connection | Not built. With 200 connections each would be 5 KB, and with 18,000 no size is small enough |
+| The socket's bytes in the machine's own queue (`SO_MEMINFO`) | Not built. No client can disturb it, but it misses a cap in the hypervisor or the switch |
+| A rate from TCP's acknowledgements, once a queue is seen | Not built. The first burst is out before anything is seen |
+| **One window for all connections, on bytes that TCP has yet to see acknowledged** | Chosen |
+
+The window grows while writes are acknowledged within 5 ms of their shortest round trip. When one is late, it shrinks to what would have passed in time.
+It is never below 5 ms at the best rate of late, so somebody else's queue cannot starve it. Peers' traffic is not counted, but it lengthens the delay, and so takes its part.
+
+**Slow clients** were the hard part, since their late acknowledgements look like a full link. Four rules answer that:
+
+1. A link keeps packets in order, so a write is past it once any later write is acknowledged. The window thus goes by the quickest client.
+2. A client with no room is left out, by `TCP_INFO`.
+3. A full link keeps delivering. So silence doubles the window, where lateness shrinks it.
+4. One connection alone never waits.
+
+Linux puts off acknowledging one segment for 40 ms. So writes under 16 KiB have a second window, which allows 55 ms. That also keeps current watchers out of a backlog's line.
+
+## Results
+
+The proxied fleet through a swap, from the return on. Each row is one run.
+
+| Link, and load | Build | Read p99 | Longest read | Rate found | Watchers current |
+|---|---|---|---|---|---|
+| 50 MB/s; three replicas on three busy cores, 15,000 machines, away for 13.5 s | 286cadd5 | 1.84 s | 3.16 s | | 4.55 s |
+| | With the window | 74 ms | 132 ms | 46 to 51 MB/s | 4.76 s |
+| 200 MB/s; 24 cores, 75,000 machines, away for 11.5 s | db10d9b5, on a quiet machine | 29 ms; 35 at the returning replica | 135 ms | | 2.6 s |
+| | The same, on a busy one | 36 ms; 47 | 96 ms | 180 to 206 MB/s | 2.85 s |
+| 10 Gbit/s; 250,000 machines, away for 11.5 s | db10d9b5, quiet | 52 ms | 115 ms | | 1.36 s |
+
+In the last run the backlog left at about 200,000 events in 100 ms, which is the link's rate. On a fast link the window's own work did not show in a profile.
+The simulator's story went from over 2 s to 0.2 s.
+
+## Wrong guesses
+
+- The first rule for shrinking went by the bytes still under way. Those fall with the window, while the old queue is still being measured, so it shrank again and again.
+  In the model, clients 80 ms away got 0.71 of the link. It now goes by the bytes that were ahead of the late write, and they get over 0.9.
+- Growth was at first in proportion to the unused share of the whole round trip. Those clients then got 0.24.
+
+## What is left
+
+- The goal of 25 ms is missed. In the 50 MB/s run all late reads fell in the two seconds in which the file and the borrowed events came *in*, and none in the 2.5 s of backlog after that.
+  The window governs only what a replica sends. Pacing a donor and a lender by the receiver's queue is the next step.
+- A crowd of small writes can keep 55 ms of queue. That was tested only in the model.
+- Large lists do not ask the window. It would take one call in `rpc`, and a check of the lists' own time limits.
+- A proxy that ends TCP hides any link beyond it.
