@@ -15,8 +15,8 @@ import (
 const (
 	// LeastCompressed is about one packet: below it there is none to save.
 	LeastCompressed = 2 << 10
-	// compressRate bounds the bytes compressed each second. A leader holds raft's lock
-	// meanwhile, and this is about a sixth of its time. The rest go as they are.
+	// compressRate bounds the bytes compressed each second. Writes wait for that,
+	// and this is about a sixth of a processor. The rest go as they are.
 	compressRate = 24 << 20
 )
 

@@ -6,16 +6,59 @@ package raftnode
 import (
 	"encoding/binary"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/pump"
 	"github.com/swapline/swapline/internal/trouble"
 )
 
 // decompresses reports whether the peer may be sent compressed entries. The inlet may be nil.
 func (in *inlet) decompresses() bool { return in != nil && in.hello.Unpacks && in.conn.MayCompress() }
 
-// worthCompressing reports whether that is also worth holding raft's lock for.
+// worthCompressing reports whether that is also worth a write's wait.
 func (in *inlet) worthCompressing() bool {
 	return in.decompresses() && (trouble.Has(trouble.PackOnLoopback) || !peer.OnLoopback(in.conn))
+}
+
+// A compressor sends appends from a goroutine of its own, since compressing them takes longer than all
+// else that a leader does under raft's lock. Raft's limits on what is in flight bound its queue.
+type compressor struct {
+	node    *Node
+	appends pump.Queue[*raftpb.Message]
+	encoded encoder // belongs to the queue's goroutine
+}
+
+func newCompressor(n *Node) *compressor {
+	c := &compressor{node: n}
+	c.appends.Init(c.send)
+	return c
+}
+
+// takes reports whether it will send the message. A small append goes at once, unless it would
+// pass an earlier one, for which the follower would refuse it. It is called inside drive.
+func (c *compressor) takes(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || !c.node.inlet(m.GetTo()).worthCompressing() {
+		return false
+	}
+	size := 0
+	for _, e := range m.GetEntries() {
+		size += len(e.GetData())
+	}
+	if size < peer.LeastCompressed && c.appends.Len() == 0 {
+		return false
+	}
+	c.appends.Push(m)
+	return true
+}
+
+func (c *compressor) send(appends []*raftpb.Message) {
+	n := c.node
+	for _, m := range appends {
+		if !c.encoded.send(n.links.outbox(m.GetTo()), m, n.inlet(m.GetTo()).decompresses()) {
+			n.drive(func() { n.raft.ReportUnreachable(m.GetTo()) })
+		}
+	}
 }
 
 // compressedHead returns what precedes the compressed entries of a message.

@@ -97,3 +97,28 @@ func TestEachRunOfEntriesArrivesWholePackedOrNot(t *testing.T) {
 		storetest.Equal(t, "packed", len(e.compressed) > 0, size >= peer.LeastCompressed)
 	}
 }
+
+func TestNoAppendPassesOneThatIsBeingCompressed(t *testing.T) {
+	r := newRig(t)
+	distant := &peer.Conn{Conn: addressedConn{ip: net.IPv4(192, 0, 2, 1)}}
+	r.inlets.newest.Store(uint64(2), &inlet{conn: distant, hello: greeting{Unpacks: true}})
+	const appends = 20
+	r.drive(func() {
+		for i := range uint64(appends) {
+			m := textAppend()
+			m.To, m.Index = new(uint64(2)), &i
+			if i%2 == 1 {
+				m.Entries = nil
+			}
+			r.send(m)
+		}
+	})
+	for next := uint64(0); next < appends; {
+		if m := <-r.heard[2]; m.GetType() == raftpb.MsgApp {
+			storetest.Equal(t, "the next append", m.GetIndex(), next)
+			next++
+		}
+	}
+	r.compressor.appends.Wait()
+	storetest.Equal(t, "packed", len(r.compressor.encoded.compressed) > 0, true)
+}
