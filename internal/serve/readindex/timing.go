@@ -17,3 +17,14 @@ const (
 	// shortcutRest spares a voter that was slow, and the reads, if it is out of reach.
 	shortcutRest = 2 * time.Second
 )
+
+// For congestion.go and roundtimes.go.
+const (
+	// A round is late if it takes lateRound longer than twice the quickest of the
+	// last one or two quickestPeriods, under this leader. So distance is no congestion.
+	lateRound      = 100 * time.Millisecond
+	quickestPeriod = 5 * time.Minute
+	// Rounds are reported once all have been late for lateBeats heartbeats. A
+	// leader that has stopped is out of touch before that.
+	lateBeats = 3
+)
