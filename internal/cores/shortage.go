@@ -16,18 +16,23 @@ const (
 	tightShare = 0.65
 	// Below leastWideRate requests a second, even the widest pace would gather too few.
 	leastWideRate = 1000
-	// A trial comes after trialEvery periods.
-	trialEvery = 32
+	// A trial comes after trialEvery periods, or after retrialAfter while the choice is in doubt.
+	trialEvery   = 32
+	retrialAfter = 4
 	// The wide pace holds clients back if heldBack times as many requests arrive without it.
 	heldBack = 1.15
 )
 
+// A stall or a burst can spoil one trial, so it takes two to overturn a settled choice.
+const leastTrust, mostTrust = -1, 2
+
 // A widePacer chooses the pace that a shortage of processors calls for.
 type widePacer struct {
-	// harmless is the verdict of the last trial.
-	harmless bool
-	// untilTrial counts the periods until the next one may begin.
-	untilTrial int
+	// trust rises with each trial that finds the wide pace harmless, and falls with each other.
+	// The pace is wide while it is positive.
+	trust int
+	// age counts the periods since the last trial began. It is zero if there has been none lately.
+	age int
 	// before and during are the rates of the period before the last trial, and of the trial.
 	before, during float64
 }
@@ -35,33 +40,43 @@ type widePacer struct {
 // next takes the requests a second in the period that has ended, and returns the pace for the next one.
 func (p *widePacer) next(rate, busy float64) time.Duration {
 	wide := time.Duration(ramp(busy, roomyShare, tightShare) * float64(widestPace))
-	p.untilTrial = max(p.untilTrial-1, 0)
-	trying := false
-	switch p.untilTrial {
-	case trialEvery - 1:
+	switch {
+	case p.age == 1:
 		p.during = rate
-	case trialEvery - 2:
+	case p.age == 2:
 		p.judge(rate)
-	case 0:
-		trying = wide > 0 && rate >= leastWideRate
-		if trying {
-			p.untilTrial, p.before = trialEvery, rate
-		} else {
-			p.harmless = false // the next load may be of the other kind
-		}
+	case p.age > 0 && p.age < p.trialGap():
+	case wide > 0 && rate >= leastWideRate:
+		p.age, p.before = 0, rate
+	default:
+		*p = widePacer{} // the next load may be of the other kind
+		return 0
 	}
-	if p.harmless == trying {
+	p.age++
+	chosen, trying := p.trust > 0, p.age == 1
+	if chosen == trying {
 		return 0
 	}
 	return wide
 }
 
+func (p *widePacer) trialGap() int {
+	if p.trust == leastTrust || p.trust == mostTrust {
+		return trialEvery
+	}
+	return retrialAfter
+}
+
 // judge compares the trial with the periods on both sides of it, so that a rising or falling load proves nothing.
 func (p *widePacer) judge(after float64) {
-	if p.harmless {
-		p.harmless = p.during < heldBack*max(p.before, after)
+	paced, unpaced := p.during, min(p.before, after)
+	if p.trust > 0 {
+		paced, unpaced = max(p.before, after), p.during
+	}
+	if unpaced < heldBack*paced {
+		p.trust = min(p.trust+1, mostTrust)
 	} else {
-		p.harmless = min(p.before, after) < heldBack*p.during
+		p.trust = max(p.trust-1, leastTrust)
 	}
 }
 

@@ -45,6 +45,22 @@ func TestOnlyALoadThatLosesNoThroughputGetsTheWidePace(t *testing.T) {
 	}
 }
 
+func TestOneSpoiltTrialLeavesThePaceWide(t *testing.T) {
+	var p widePacer
+	pacedShare(&p, 1, fleet)
+	trials := 0
+	got := pacedShare(&p, 1, func(period int, pace time.Duration) float64 {
+		if pace > 0 || period == 0 {
+			return 20000
+		}
+		trials++
+		return float64(20000 + 40000*(trials%2))
+	})
+	if got < 0.9 {
+		t.Errorf("%.2f of the time is paced, with a burst in every other trial", got)
+	}
+}
+
 func TestTheWidePaceFollowsAChangeOfLoad(t *testing.T) {
 	var p widePacer
 	pacedShare(&p, 1, fleet)
