@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/storage/btree"
 )
 
@@ -24,7 +25,7 @@ const (
 // clean ends and begins the steps of the cleaner that are due after a flush of so many bytes.
 func (g *generation) clean(flushed int) error {
 	free := g.handle.limits.freeBytes(g.handle.opts.Dir)
-	leeway := g.leeway.after(flushed, time.Now(), g.base.usage.Live, free)
+	leeway := g.leeway.after(flushed, time.Now(), g.base.usage.Live, free, memory.Cacheable())
 	g.file.engine.SetLeeway(leeway)
 	if err := g.takeSteps(flushed); err != nil {
 		return err

@@ -2,10 +2,9 @@
 // records and a few copy-on-write B+trees.
 //
 // The file is written in extents of about a megabyte, each of them once. A heap
-// is a list of extents whose records are in order of ID. One heap holds the
-// caller's records, and two more hold the trees' pages. Pages refer to each other
-// by ID and never by offset, so the cleaner can move any record without
-// touching a tree.
+// is a list of extents whose records are in order of ID. Two heaps hold the
+// caller's records (brief.go), and two more the trees' pages. Pages refer to each other
+// by ID and never by offset, so the cleaner can move any record without touching a tree.
 //
 //	root (two copies) -> manifest -> extent's table -> record
 //	                     manifest -> tree's top page -> child page -> ...
@@ -13,6 +12,9 @@
 // Each arrow carries a checksum or a random stamp of what it points to, and
 // whatever is read is checked against it. So a write that the disk lost or
 // misplaced is found just as a flipped bit is.
+//
+// A disk's bandwidth runs out first, so little is written twice. Scattered changes to a tree gather in
+// buffers (group.go), and a busy file's manifest lists only what has changed (shorten.go).
 //
 // Invariants:
 //

@@ -18,7 +18,7 @@ const (
 
 var partNames = [Parts]string{"records", "leaves", "branches", "moved_records", "moved_pages", "manifests"}
 
-// String returns the part's name in metrics.
+// String returns the part's name.
 func (p Part) String() string { return partNames[p] }
 
 // Written has the bytes of each part that have been written since the file was opened.

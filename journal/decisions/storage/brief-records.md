@@ -53,5 +53,8 @@ What is left is the cost of any log-structured file: with evenly spread writes, 
 A heavy load already earned 20 s of its writes as leeway, up to half of the live bytes. It now earns a minute's, within the same half, but only while the memory can cache the file and the disk has room for a swap's second one.
 That is a real price: at 89,000 writes a second, 10 GB of data may take 18 GB where it took 14.
 
+Tripling the leeway also tripled how fast it fell. When other work halved one run's rate for a while, 2.3 GB became excess, and the cleaner copied 339 B a write where it had copied under 30.
+On a full disk that would feed on itself. So the larger leeway now falls by at most 40 MiB a second, and a restart begins with the garbage that it finds.
+
 Buffers now live for different times, so their heap has to be cleaned too. Letting it hold twice its live bytes, and not once, saved 10 B a write. The same for leaves saved 3, and was not kept.
 A flush also owes the cleaner for the pages that it replaces, and not only for its changes.
