@@ -34,6 +34,8 @@ type Config struct {
 	TLS       *tls.Config
 	// Username and Password log in. Without them, the certificate in TLS names the user.
 	Username, Password string
+	// Token, in their place, returns a token such as a JWT. It is asked again for each stream, and after a refusal.
+	Token func(context.Context) (string, error)
 
 	// Zone is where this program runs, as the replicas' --zone spells it.
 	Zone string

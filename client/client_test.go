@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -62,6 +63,17 @@ func (f fixture) put(key, value string) (revision int64) {
 	reply, err := f.operator.Put(f.ctx, key, value)
 	f.check(err)
 	return reply.Header.Revision
+}
+
+func (f fixture) enableAuth() {
+	for _, step := range []func() error{
+		func() error { _, err := f.operator.UserAdd(f.ctx, "root", "secret"); return err },
+		func() error { _, err := f.operator.RoleAdd(f.ctx, "root"); return err },
+		func() error { _, err := f.operator.UserGrantRole(f.ctx, "root", "root"); return err },
+		func() error { _, err := f.operator.AuthEnable(f.ctx); return err },
+	} {
+		f.check(step())
+	}
 }
 
 // A wire is a network between a client and its replicas that can lose what they answer.
@@ -224,14 +236,7 @@ func TestAWriteIsNotSentAgainToAnotherCluster(t *testing.T) {
 
 func TestEtcdsRecipesWorkWithAPasswordThroughSilentConnections(t *testing.T) {
 	f := start(t, cluster.Options{Size: 3})
-	for _, step := range []func() error{
-		func() error { _, err := f.operator.UserAdd(f.ctx, "root", "secret"); return err },
-		func() error { _, err := f.operator.RoleAdd(f.ctx, "root"); return err },
-		func() error { _, err := f.operator.UserGrantRole(f.ctx, "root", "root"); return err },
-		func() error { _, err := f.operator.AuthEnable(f.ctx); return err },
-	} {
-		f.check(step())
-	}
+	f.enableAuth()
 	var w wire
 	c := f.client(client.Config{Username: "root", Password: "secret", Dial: w.dial})
 	var locks [2]*concurrency.Mutex
@@ -296,20 +301,52 @@ func TestTheClientFindsTheReadReplicaOfItsZone(t *testing.T) {
 	}
 	f.check(f.WaitHealthy(f.ctx))
 	for i, node := range f.Nodes() {
-		status, err := node.Status(f.ctx)
-		f.check(err)
-		f.check(cluster.Poll(f.ctx, func() error { // a census is some seconds old
-			c := f.client(client.Config{Endpoints: f.Endpoints()[:1], Zone: fmt.Sprint("z", i)})
-			defer c.Close()
-			brief, cancel := context.WithTimeout(f.ctx, time.Second)
-			defer cancel()
-			return cluster.Poll(brief, func() error {
-				if got, err := c.Get(f.ctx, "k"); err != nil || got.Header.MemberId != status.Header.MemberId {
-					return fmt.Errorf("%s did not answer: %w", node.Name, err)
-				}
-				return nil
-			})
-		}))
+		f.clientAt(node, client.Config{Endpoints: f.Endpoints()[:1], Zone: fmt.Sprint("z", i)})
+	}
+}
+
+// clientAt returns a client that has found its way to a node.
+func (f fixture) clientAt(node *cluster.Node, config client.Config) (c *client.Client) {
+	status, err := node.Status(f.ctx)
+	f.check(err)
+	f.check(cluster.Poll(f.ctx, func() error { // a census is some seconds old
+		c = f.client(config)
+		brief, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		return cluster.Poll(brief, func() error {
+			if got, err := c.Get(f.ctx, "k"); err != nil || got.Header.MemberId != status.Header.MemberId {
+				return fmt.Errorf("%s did not answer: %w", node.Name, err)
+			}
+			return nil
+		})
+	}))
+	return c
+}
+
+func TestADiscoveredAddressThatPassesToAnotherClusterIsNotUsed(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1})
+	found, err := f.AddReadReplica()
+	f.check(err)
+	f.check(f.WaitHealthy(f.ctx))
+	other := clustertest.Start(t, cluster.Options{Size: 1})
+	var w wire
+	var reused atomic.Bool
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if reused.Load() && "http://"+address == found.ClientURL {
+			address = strings.TrimPrefix(other.Endpoints()[0], "http://")
+		} else if reused.Load() {
+			return nil, errors.New("the voter is down")
+		}
+		return w.dial(ctx, network, address)
+	}
+	c := f.clientAt(found, client.Config{Endpoints: f.Endpoints()[:1], Dial: dial})
+	reused.Store(true)
+	w.cut()
+	w.down.Store(false)
+	brief, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	if reply, err := c.Get(brief, "k"); err == nil {
+		t.Errorf("cluster %x has answered", reply.Header.ClusterId)
 	}
 }
 
@@ -406,6 +443,59 @@ func TestAMirrorStartsFromItsFileAndCatchesUp(t *testing.T) {
 	f.check(err)
 	defer m.Close()
 	expect(m, "p/b=2 p/c=3")
+}
+
+func TestARegistrationRenewsWithItsTokenAndEndsOnceThatIsRefused(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1})
+	f.enableAuth()
+	login, err := f.operator.Authenticate(f.ctx, "root", "secret")
+	f.check(err)
+	options := client.RegisterOptions{TTL: 5 * time.Second, Keys: map[string]string{"k": ""}}
+	withToken := metadata.AppendToOutgoingContext(f.ctx, rpctypes.TokenFieldNameGRPC, login.Token)
+	if _, err := f.client(client.Config{}).Register(withToken, options); err == nil {
+		t.Error("a token that would not reach the renewals was accepted")
+	}
+	c := f.client(client.Config{Token: func(context.Context) (string, error) { return login.Token, nil }})
+	held, err := c.Register(f.ctx, options)
+	f.check(err)
+	granted := held.HeldUntil()
+	f.check(cluster.Poll(f.ctx, func() error {
+		if !held.HeldUntil().After(granted) {
+			return errors.New("it has not been renewed")
+		}
+		return nil
+	}))
+	_, err = c.UserChangePassword(f.ctx, "root", "other") // which ends the token
+	f.check(err)
+	select {
+	case <-held.Done():
+	case <-f.ctx.Done():
+	}
+	if !errors.Is(held.Err(), client.ErrLeaseLost) {
+		t.Errorf("it ended with %v", held.Err())
+	}
+}
+
+func TestAMirrorFromAnotherClusterWaitsForTheOwnWrite(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1})
+	for range 10 {
+		f.put("k", "old")
+	}
+	options := client.FollowOptions{File: filepath.Join(t.TempDir(), "mirror")}
+	m, err := f.client(client.Config{}).Follow(f.ctx, "k", options)
+	f.check(err)
+	m.Close()
+
+	c := f.client(client.Config{Endpoints: clustertest.Start(t, cluster.Options{Size: 1}).Endpoints()})
+	put, err := c.Put(f.ctx, "k", "new")
+	f.check(err)
+	m, err = c.Follow(f.ctx, "k", options)
+	f.check(err)
+	defer m.Close()
+	f.check(m.WaitFor(f.ctx, put.Header.Revision))
+	if kv, _ := m.Get("k"); string(kv.Value) != "new" {
+		t.Errorf("it has %v", kv)
+	}
 }
 
 func TestBadEndpointsAreRefused(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 )
 
 // A Conn is a gRPC connection to a whole cluster, for etcd's generated clients. It keeps all of the package's promises.
-// A call may bring a token of its own in its metadata, if the configuration names no user.
+// A call may bring a token of its own in its metadata, if the configuration has no user or token.
 type Conn struct {
 	pool   *pool
 	close  context.CancelFunc
@@ -41,6 +41,9 @@ func NewConn(config Config) (*Conn, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("swapline: the client needs at least one endpoint")
 	}
+	if config.Token != nil && config.Username != "" {
+		return nil, errors.New("swapline: give the client a user or a token, not both")
+	}
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
 	}
@@ -54,7 +57,7 @@ func NewConn(config Config) (*Conn, error) {
 		}
 		p.endpoints = append(p.endpoints, newEndpoint(at, true))
 	}
-	c := &Conn{pool: p, login: login{name: config.Username, password: config.Password, turn: make(chan struct{}, 1)}}
+	c := &Conn{pool: p, login: login{config: &p.config, turn: make(chan struct{}, 1)}}
 	c.hedges.Store(hedgeCost * mostHedges)
 	p.life, c.close = context.WithCancel(context.Background())
 	if !config.NoDiscovery || config.Zone != "" {

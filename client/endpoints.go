@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -116,6 +117,14 @@ func (p *pool) uses(e *endpoint) (links int) {
 		return 1
 	}
 	return 0
+}
+
+// expects reports whether a replica that names a cluster may be used at an endpoint. An address that was
+// only discovered can pass to another cluster's replica. Which cluster is at a given one is the caller's business.
+func (p *pool) expects(e *endpoint, named []string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return e.given || slices.Contains(named, strconv.FormatUint(e.replica.Cluster, 10))
 }
 
 // learn replaces the discovered endpoints.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -63,6 +64,9 @@ type Mirror struct {
 // Follow returns a mirror of a prefix, once that holds the file's keys or the store's.
 // ctx bounds only that wait. The mirror goes on until it or the client is closed.
 func (c *Client) Follow(ctx context.Context, prefix string, options FollowOptions) (*Mirror, error) {
+	if hasToken(ctx) {
+		return nil, errTokenInContext
+	}
 	m := &Mirror{
 		conn: c.conn, key: []byte(cmp.Or(prefix, "\x00")), end: []byte(clientv3.GetPrefixRangeEnd(prefix)),
 		curious: wait.NewSignal(), unsaved: wait.NewSignal(), changed: make(chan struct{}), advanced: make(chan struct{}),
@@ -111,7 +115,17 @@ func (m *Mirror) List() (_ []*mvccpb.KeyValue, revision int64) {
 func (m *Mirror) Age() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.foreign() {
+		return math.MaxInt64
+	}
 	return time.Since(m.current)
+}
+
+// foreign reports whether the client has heard from another cluster than the one that the keys are from, as after
+// a restore. Their revision then says nothing, until the mirror has listed again. It needs the lock.
+func (m *Mirror) foreign() bool {
+	heard := m.conn.present().cluster
+	return heard != 0 && heard != m.cluster
 }
 
 // Err returns the refusal that keeps the mirror from following, such as a lost permission. It keeps trying.
@@ -130,7 +144,7 @@ func (m *Mirror) Changed() <-chan struct{} {
 
 // WaitFor returns once the mirror is no older than a revision, such as that of the caller's own write.
 func (m *Mirror) WaitFor(ctx context.Context, revision int64) error {
-	return m.await(ctx, func() bool { return m.revision >= revision })
+	return m.await(ctx, func() bool { return m.revision >= revision && !m.foreign() })
 }
 
 // Sync returns once the mirror has every write that was acknowledged before the call.
@@ -276,7 +290,7 @@ func (m *Mirror) apply(reply *pb.WatchResponse) {
 	defer m.mu.Unlock()
 	revision := reply.Header.GetRevision()
 	for _, event := range reply.Events {
-		revision = max(revision, event.Kv.ModRevision)
+		revision = event.Kv.ModRevision // etcd's header can be ahead of the events
 		if event.Type == mvccpb.Event_DELETE {
 			delete(m.pairs, string(event.Kv.Key))
 		} else {

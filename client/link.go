@@ -19,8 +19,10 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -28,7 +30,10 @@ import (
 // its whole window in memory. This one carries 4 Gbit/s at 2 ms, and a larger message is not held to it.
 const streamWindow, connectionWindow = 1 << 20, 16 << 20
 
-var errLinkEnded = errors.New("the connection has ended")
+var (
+	errLinkEnded    = errors.New("the connection has ended")
+	errOtherCluster = errors.New("it has not shown that it is of the cluster that named it")
+)
 
 type link struct {
 	pool     *pool
@@ -78,7 +83,12 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 	context.AfterFunc(l.open, func() { _ = l.conn.Close() }) // it fails only if it is repeated
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
-	if l.serving, err = l.ping(ctx); err != nil {
+	var headers metadata.MD
+	l.serving, err = l.ping(ctx, grpc.Header(&headers))
+	if err == nil && !p.expects(e, headers[clientwire.ClusterHeader]) {
+		err = errOtherCluster
+	}
+	if err != nil {
 		l.close()
 		return nil, err
 	}
@@ -134,8 +144,8 @@ func (c listeningConn) Read(b []byte) (int, error) {
 }
 
 // ping makes a call that needs no login, no leader and no disk.
-func (l *link) ping(ctx context.Context) (serving bool, _ error) {
-	reply, err := grpc_health_v1.NewHealthClient(l.conn).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
+func (l *link) ping(ctx context.Context, options ...grpc.CallOption) (serving bool, _ error) {
+	reply, err := grpc_health_v1.NewHealthClient(l.conn).Check(ctx, new(grpc_health_v1.HealthCheckRequest), options...)
 	switch status.Code(err) {
 	case codes.ResourceExhausted: // it is busy, and so alive
 		return false, nil

@@ -19,7 +19,8 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// ErrLeaseLost says that the store has ended a registration's lease, and deleted its keys. Another may hold them now.
+// ErrLeaseLost says that the store has ended a registration's lease, or has refused to renew it until its time
+// ran out. Another may hold its keys now.
 var ErrLeaseLost = errors.New("swapline: the lease is lost")
 
 // RegisterOptions describe a [Registration].
@@ -49,6 +50,9 @@ type Registration struct {
 func (c *Client) Register(ctx context.Context, options RegisterOptions) (*Registration, error) {
 	if options.TTL <= 0 {
 		return nil, errors.New("swapline: a registration needs a TTL")
+	}
+	if hasToken(ctx) {
+		return nil, errTokenInContext
 	}
 	file, err := openLeaseFile(options.File)
 	if err != nil {
@@ -149,7 +153,14 @@ func (r *Registration) takeLease(ctx context.Context, file leaseFile, ttl time.D
 
 func (r *Registration) keepAlive() {
 	for failures := 1; ; failures++ {
+		before := r.HeldUntil()
 		err := r.renewOnOneStream()
+		if r.HeldUntil().After(before) {
+			failures = 1
+		}
+		if failures >= mostMishaps && time.Now().After(r.HeldUntil()) {
+			r.end(fmt.Errorf("%w, since it could not be renewed: %w", ErrLeaseLost, rpctypes.Error(err)))
+		}
 		if r.life.Err() != nil {
 			return
 		}

@@ -1,7 +1,7 @@
 package client
 
-// A replica promises that no header of a whole response is ahead of a watcher's events. So each watcher
-// goes on at the next replica from the last such header, and its caller sees one unbroken stream.
+// Each watcher goes on at the next replica from its last event or progress notification, so its caller sees one
+// unbroken stream. The header of a response with events does not count, since etcd's can be ahead of them.
 
 import (
 	"maps"
@@ -44,6 +44,8 @@ type watcher struct {
 	cluster uint64
 	// reached is the revision up to which the caller has had everything, or zero while that is before the start.
 	reached int64
+	// shown is the highest revision in its headers, below which no notification may go.
+	shown int64
 
 	created, cancelled, duplicate bool
 	// fragments are held until the last has come, since another replica may cut them differently.
@@ -227,7 +229,7 @@ func (s *watches) progress(reply *pb.WatchResponse) []proto.Message {
 		return nil
 	}
 	for _, w := range s.byOwnID {
-		if w.reached > revision {
+		if max(w.reached, w.shown) > revision {
 			return nil
 		}
 	}
@@ -250,18 +252,20 @@ func (s *watches) events(w *watcher, reply *pb.WatchResponse) []proto.Message {
 	reply.Events = slices.DeleteFunc(reply.Events, func(e *mvccpb.Event) bool {
 		return e.Kv.GetModRevision() <= w.reached
 	})
+	revision := reply.Header.GetRevision()
 	switch {
-	case reply.Header.GetRevision() < w.reached, !notification && len(reply.Events) == 0:
+	case notification && revision < max(w.reached, w.shown), !notification && len(reply.Events) == 0:
 		return nil
 	case reply.Fragment:
 		w.fragments = append(w.fragments, reply)
 		return nil
-	}
-	w.reached = reply.Header.GetRevision()
-	if !notification {
-		w.reached = max(w.reached, reply.Events[len(reply.Events)-1].Kv.GetModRevision())
-	} else if !w.request.ProgressNotify && !s.reopens {
-		return nil // a replica sends one unasked before it moves a stream
+	case !notification:
+		w.reached, w.shown = reply.Events[len(reply.Events)-1].Kv.GetModRevision(), max(w.shown, revision)
+	default:
+		w.reached = revision
+		if !w.request.ProgressNotify && !s.reopens {
+			return nil // a replica sends one unasked before it moves a stream
+		}
 	}
 	whole := append(w.fragments, reply)
 	w.fragments = nil

@@ -71,11 +71,20 @@ func TestAWatchNeverGoesBackAtAReplicaThatIsBehind(t *testing.T) {
 	s.gives(at(16, id))
 	s.gives(at(17, allWatchers))
 	s.gives(at(22, id, 19, 21), at(22, 0, 21))
-	s.movesFrom(23)
+	s.movesFrom(22)
 	s.gives(at(30, allWatchers)) // which does not speak for a watcher that the replica has yet to confirm
 	s.gives(created(at(22, id)))
 	s.gives(at(30, allWatchers), at(30, allWatchers))
 	s.movesFrom(31)
+}
+
+func TestAHeaderThatIsAheadOfItsEventsLosesNone(t *testing.T) {
+	s := newWatchScript(t)
+	id := s.create(&pb.WatchCreateRequest{StartRevision: 5})
+	s.gives(created(at(90, id)), created(at(90, 0))) // as from etcd, which is catching the watcher up
+	s.gives(at(90, id, 5, 6), at(90, 0, 5, 6))
+	s.gives(at(90, id, 7), at(90, 0, 7))
+	s.movesFrom(8)
 }
 
 func TestAMoveInTheMiddleOfARevisionRepeatsNoFragment(t *testing.T) {

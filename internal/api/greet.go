@@ -5,12 +5,15 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"strconv"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/admin"
 	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/cluster/census"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -23,7 +26,8 @@ const nearReadReplicas, farReadReplicas = 8, 4
 func (s adminService) greet(ctx context.Context, greeting clientwire.Greeting) (welcome clientwire.Welcome, err error) {
 	if greeting.Discover {
 		cards, _ := s.replica.Census().All(ctx) // with none, the client keeps those that it has
-		welcome.Replicas = drawReplicas(cards, greeting.Zone)
+		cluster, _, _ := s.replica.Self().Identity()
+		welcome.Replicas = drawReplicas(cards, greeting.Zone, cluster)
 	}
 	if s.replica.Migration().Active() {
 		return welcome, nil
@@ -38,7 +42,7 @@ func (s adminService) greet(ctx context.Context, greeting clientwire.Greeting) (
 }
 
 // drawReplicas gives each client a choice of its own, which spreads a fleet over the read replicas.
-func drawReplicas(cards []census.Card, zone string) (drawn []clientwire.Replica) {
+func drawReplicas(cards []census.Card, zone string, cluster uint64) (drawn []clientwire.Replica) {
 	near, far := nearReadReplicas, farReadReplicas
 	for _, i := range rand.Perm(len(cards)) {
 		card := &cards[i]
@@ -53,9 +57,17 @@ func drawReplicas(cards []census.Card, zone string) (drawn []clientwire.Replica)
 		default:
 			continue
 		}
-		drawn = append(drawn, clientwire.Replica{URLs: card.ClientURLs, Zone: card.Zone, ReadReplica: card.ReadReplica})
+		drawn = append(drawn, clientwire.Replica{
+			Cluster: cluster, URLs: card.ClientURLs, Zone: card.Zone, ReadReplica: card.ReadReplica,
+		})
 	}
 	return drawn
+}
+
+// nameCluster adds the [clientwire.ClusterHeader] to a call's reply.
+func (s *server) nameCluster(ctx context.Context) error {
+	cluster, _, _ := s.replica.Self().Identity()
+	return rpc.StreamOf(ctx).SetHeader(metadata.Pairs(clientwire.ClusterHeader, strconv.FormatUint(cluster, 10)))
 }
 
 // withID is for an inline handler. It makes a command of a simple write that may end in an ID, or returns nil.

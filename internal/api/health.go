@@ -56,11 +56,13 @@ func (h healthService) status(service string) *grpc_health_v1.HealthCheckRespons
 	return reply
 }
 
-func (h healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+func (h healthService) Check(
+	ctx context.Context, request *grpc_health_v1.HealthCheckRequest,
+) (*grpc_health_v1.HealthCheckResponse, error) {
 	if request.Service != "" {
 		return nil, status.Error(codes.NotFound, "unknown service")
 	}
-	return h.status(""), nil
+	return h.status(""), h.nameCluster(ctx)
 }
 
 func (h healthService) List(context.Context, *grpc_health_v1.HealthListRequest) (*grpc_health_v1.HealthListResponse, error) {

@@ -7,6 +7,9 @@ const (
 	GreetPath = "/swapline.Admin/" + Greet
 )
 
+// ClusterHeader is on the reply to gRPC's health check, which needs no login. It has the cluster's ID in decimal.
+const ClusterHeader = "swapline-cluster"
+
 // A Greeting is the request of [Greet].
 type Greeting struct {
 	// Discover asks for replicas, with those of Zone first.
@@ -23,6 +26,9 @@ type Welcome struct {
 
 // A Replica is a fit voter, or a fit read replica that holds all the keys.
 type Replica struct {
+	// Cluster is the ID that it must show in its [ClusterHeader], since its address may pass to another's replica.
+	Cluster uint64 `json:"cluster,string"`
+
 	URLs        []string `json:"urls"`
 	Zone        string   `json:"zone,omitempty"`
 	ReadReplica bool     `json:"readReplica,omitempty"`

@@ -2,13 +2,14 @@ package state
 
 // The table of replies makes a write with an ID safe to send twice: see package clientwire.
 //
-// It has one entry for each slot of each user, with the outcome of the slot's last write. A busy client reuses a few
+// It has one entry for each slot, with the outcome of the slot's last write. A busy client reuses a few
 // slots, so its writes replace each other in the overlay and hardly reach the file.
 //
 //  1. A write is applied only if its slot shows that it has not been: by a lower number, or by having no entry
 //     although none that was written since the ID's anchor can have been pruned.
 //  2. A refusal is an outcome too. Otherwise a late copy could be applied after its client was told of the refusal.
-//  3. Rights are checked before the table is.
+//  3. Rights are checked before the table is, and an outcome goes only to the user who made the write. A copy can
+//     come under another name, as when authentication is switched. So the user is in the entry, and not in its key.
 
 import (
 	"bytes"
@@ -17,11 +18,11 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
@@ -79,35 +80,27 @@ func AnchorOf(r backend.Reader) (clientwire.Anchor, error) {
 	if err != nil || version < IDsSince {
 		return clientwire.Anchor{}, err
 	}
-	named, err := auth.Enabled(r)
-	if err != nil {
-		return clientwire.Anchor{}, err
-	}
-	history, err := historyOf(r, named)
+	history, err := historyOf(r)
 	return clientwire.Anchor{History: history, Index: r.Mark().Index}, err
 }
 
 // historyOf returns what an ID must have as its History. A restore, `accept` and a forced promotion change the
-// cluster's ID, and `resume` makes a choice. named says whether authentication is on, which gives a slot another user.
-func historyOf(r backend.Reader, named bool) (uint64, error) {
+// cluster's ID, and `resume` makes a choice.
+func historyOf(r backend.Reader) (uint64, error) {
 	cluster, err := ClusterID(r)
 	if err != nil {
 		return 0, err
 	}
 	choice, err := LastChoice(r)
-	if named {
-		return ^cluster ^ choice.ID, err
-	}
 	return cluster ^ choice.ID, err
 }
 
 // scatter spreads consecutive numbers over the whole range, by Fibonacci hashing.
 func scatter(n uint64) uint64 { return n * 0x9e3779b97f4a7c15 }
 
-// slotKey is a hash, so that it is short whatever the user's name, and no client can choose its place.
-func slotKey(user string, id clientwire.ID) []byte {
-	var room [64]byte
-	sum := sha256.Sum256(append(append(room[:0], id.Slot[:]...), user...))
+// slotKey is a hash, so that no client can choose its place.
+func slotKey(id clientwire.ID) []byte {
+	sum := sha256.Sum256(id.Slot[:])
 	return slices.Concat(schema.Replies.From, sum[:slotKeyBytes])
 }
 
@@ -117,21 +110,21 @@ func (u *update) carryOutOnce(req proto.Message, e envelope, result *Result) err
 	if !ok {
 		return schema.ErrMalformed
 	}
-	history, err := historyOf(u.r, u.caller.Name() != "")
+	history, err := historyOf(u.r)
 	if err != nil {
 		return err
 	}
 	if id.History != history || id.Index >= u.index {
 		return clientwire.ErrForgotten
 	}
-	key := slotKey(u.caller.Name(), id)
+	key, user := slotKey(id), xxhash.Sum64String(u.caller.Name())
 	last, found, err := loadSlot(u.r, key)
 	switch {
 	case err != nil:
 		return err
-	case found && id.Number == last.number:
+	case found && id.Number == last.number && user == last.user:
 		return settleFor(id.Repeat, u.replay(last, req, e, result))
-	case found && id.Number < last.number, !found && u.overdue(id.Index):
+	case found && id.Number <= last.number, !found && u.overdue(id.Index):
 		return clientwire.ErrForgotten
 	case !found:
 		if err := u.pruneSlots(); err != nil {
@@ -145,7 +138,8 @@ func (u *update) carryOutOnce(req proto.Message, e envelope, result *Result) err
 	if errors.Is(err, ErrBehindJob) || errors.Is(err, ErrOtherValue) || err != nil && !isRefusal(err) {
 		return err // the command is applied anew
 	}
-	slot{number: id.Number, index: u.index, kind: e.kind}.store(u.batch, key, result, u.revision, err)
+	next := slot{number: id.Number, index: u.index, user: user, kind: e.kind}
+	next.store(u.batch, key, result, u.revision, err)
 	if result.BeganJob() {
 		u.batch.Put(schema.MetaBucket, jobSlotKey, id.Append(slices.Clone(key)))
 	}

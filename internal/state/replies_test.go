@@ -252,10 +252,8 @@ func TestAnIDFromAnotherHistoryIsUnknown(t *testing.T) {
 		"another cluster": func(_ *repeater, id *clientwire.ID) { id.History++ },
 		"a later index":   func(_ *repeater, id *clientwire.ID) { id.Index += 100 },
 		"a choice":        func(r *repeater, _ *clientwire.ID) { r.Apply(state.Choose(99, nil, 50)) },
-		"authentication":  func(r *repeater, _ *clientwire.ID) { r.enableAuth("ann") },
 	} {
 		r := newRepeater(t)
-		r.caller.CommonName = "ann"
 		id := r.newID(1)
 		change(r, &id)
 		if err := r.send(id, putOf("a")).Err; !errors.Is(err, clientwire.ErrForgotten) {
@@ -267,15 +265,20 @@ func TestAnIDFromAnotherHistoryIsUnknown(t *testing.T) {
 	}
 }
 
-func TestRepliesAreKeptByUserAndNeedTheirRights(t *testing.T) {
+func TestARepeatUnderAnotherNameOrWithoutTheRightIsNeitherAppliedNorAnswered(t *testing.T) {
 	r := newRepeater(t)
-	r.enableAuth("ann", "bob")
 	id := r.newID(1)
+	r.send(id, putOf("a"))
+	r.enableAuth("ann", "bob")
 	for _, user := range []string{"ann", "bob"} {
-		before := r.Revision()
 		r.caller.CommonName = user
+		before := r.Revision()
+		if got := r.send(id, putOf("a")); !errors.Is(got.Err, clientwire.ErrForgotten) || got.Revision != before {
+			t.Errorf("a repeat by %s got %+v", user, got)
+		}
+		id.Number++ // the proxy passes a slot from user to user
 		if got := r.send(id, putOf("a")); got.Err != nil || got.Revision != before+1 {
-			t.Errorf("%s got %+v", user, got)
+			t.Errorf("a new write by %s got %+v", user, got)
 		}
 	}
 	r.Do(&pb.AuthUserRevokeRoleRequest{Name: "bob", Role: "writer"})

@@ -21,6 +21,7 @@ import (
 type slot struct {
 	number uint32
 	index  uint64 // of the entry that applied the write, or began its job
+	user   uint64 // a hash of the name. Only the slot's client could make use of a collision
 	kind   kind
 	form   form
 	rest   []byte
@@ -53,7 +54,7 @@ func loadSlot(r backend.Reader, key []byte) (_ slot, found bool, _ error) {
 
 func decodeSlot(stored []byte) (slot, error) {
 	d := schema.Decoder{Rest: stored}
-	s := slot{number: uint32(d.Uint()), index: d.Uint(), kind: kind(d.Uint()), form: form(d.Uint())}
+	s := slot{number: uint32(d.Uint()), index: d.Uint(), user: d.Uint(), kind: kind(d.Uint()), form: form(d.Uint())}
 	if d.Bad {
 		return slot{}, schema.Damaged("malformed entry in the table of replies")
 	}
@@ -70,8 +71,8 @@ func appendInts(b []byte, numbers ...int64) []byte {
 
 // store writes the slot with a write's refusal or, if that is nil, its result.
 func (s slot) store(batch *backend.Batch, key []byte, result *Result, revision int64, refusal error) {
-	const usualBytes = 24
-	b := appendInts(make([]byte, 0, usualBytes), int64(s.number), int64(s.index), int64(s.kind))
+	const usualBytes = 32
+	b := appendInts(make([]byte, 0, usualBytes), int64(s.number), int64(s.index), int64(s.user), int64(s.kind))
 	head := len(b)
 	switch {
 	case refusal != nil:

@@ -41,3 +41,14 @@ It decodes only requests that the client must look into, and only the header of 
 
 A token does not protect a certificate by itself: a cluster with authentication off takes any token, and there the certificate is the only lock. So the proxy asks whether authentication is on, at most once a second, and refuses TCP callers if not.
 It also sends the gateway's header for them, on which a replica takes no user from the certificate.
+
+## What a second model's tests found
+
+Within half an hour of the first landing, on real processes. A fifth finding is in [the entry on IDs](../writes/request-ids.md).
+
+| Fault | Fix |
+|---|---|
+| Pointed at etcd, as before a migration, a watch that was catching up lost 2,501 of 3,502 events. It went by headers, and etcd's are ahead of the events | Only events and notifications count |
+| A mirror whose file came from another cluster, with a higher revision, passed `WaitFor` with an old value | `WaitFor` and `Age` compare the cluster too |
+| A registration with a JWT in its context renewed with none, and lost its lease in silence | `Config.Token`. A token in the context is refused, and refusals that outlast the TTL end the registration |
+| A discovered address passed to a replica of another cluster, which then acknowledged the client's writes | The health check names the cluster, and a discovered endpoint must show the one that named it |

@@ -30,9 +30,10 @@ Nothing opens a slot. The ID's anchor, an index from before the first send, prov
 - **Refusals must be stored.** Otherwise a repeat is refused, the client is told so, and the first copy arrives late and applies.
 - **Not every refusal comes from the table.** The guard, the door and the memory budget refuse a repeat knowing nothing of its first copy. Marking each of those would miss the next that is added.
   So the table marks its own, and only for a repeat, which leaves the guard and the log of calls their usual errors. The client takes every unmarked refusal of a repeat for "unknown".
-- **An entry holds no reply.** It has the revision before the write, the branches taken and the counts of deletions. The repeat brings the request, and the code that reads any reply reads this one. An entry of a put is 25 bytes of key and about 12 of value.
+- **An entry holds no reply.** It has the revision before the write, the branches taken and the counts of deletions. The repeat brings the request, and the code that reads any reply reads this one. An entry of a put is 25 bytes of key and about 22 of value.
 - **That request may not be the first's.** The entry's shape is checked against it, or a client with a bug could make a replica index past a list, or give a handler a reply of another type.
-- **Switching authentication moves a slot to another user.** So it changes the anchor's history, as a restore or a choice does.
+- **The user must not be in the slot's key.** It was at first, with a special case for switching authentication. A test by another model then had one write applied twice: while `--client-cert-uri-auth`
+  is rolled out, one certificate has two names, and the repeat found no slot. The user is now in the entry, and a copy under another name ends unknown. The special case went.
 - **A replica that ignores the ID would apply a repeat twice.** So a connection carries IDs only once its own replica has given an anchor, and the client's connections never reconnect. The proxy refuses to give one, since its own ID would hide its caller's.
 - **The ID is a last field of the request, not a header.** A connection's calls share one set of checked headers, and a header that differs each time would end that.
 - **The applier's memo of settings was emptied by any write to their bucket**, which is where the table had to go: the file has no ninth bucket. The memo now leaves keys that begin with `~` alone.
@@ -49,7 +50,7 @@ Nothing opens a slot. The ID's anchor, an index from before the first send, prov
 | 90,000, as from a direct fleet | 8.0, 8.1, 9.6 µs | 2.8 µs: looking up 1.3, pruning 0.7 (only while slots are new), storing 0.7 |
 
 That is a tenth of the applier's core at 90,000 writes a second from proxies, and 3% at the direct fleet's 10,000. An entry of the log grows by 33 bytes. A write with no ID pays for one test of a flag.
-The slot's key is not in the preview, since that would need the caller's name before the applier has found it. That is where the next microsecond is.
+Those runs had the user in the key. The key is not in the applier's preview yet, which is where the next microsecond is.
 
 ## Checks
 
@@ -57,7 +58,10 @@ The slot's key is not in the preview, since that would need the caller's name be
 |---|---|---|---|
 | Torture, five voters, 31 faults | 1,968 | 0 | 16 |
 | Torture with TLS, users and read replicas, 54 faults | 3,688 | 0 | 0 |
-| Six seeds of the simulator, 108 faults | 2,420 | 0 | 0 |
+| Torture with all features together, 31 faults | 3,046 | 0 | 0 |
+| 22 seeds of the simulator, 450 faults | 9,894 | 0 | 0 |
+
+With a planted bug, by which a repeat is applied again, each of four seeds failed, with 14 to 38 writes applied twice.
 
 ## What is left
 
@@ -66,5 +70,4 @@ The slot's key is not in the preview, since that would need the caller's name be
   Storing such replies would have the applier read values, which it never does.
 - **`resume` of a bare majority writes no entry,** so earlier IDs stay valid. The history that goes on still applies each once. If the absent voters prove to have had more, the choice that follows makes all earlier IDs unknown.
 - **A repeat under a full prefix or a full store** is refused before the table is looked at, and ends unknown.
-- **Copies from two users are two writes.** That takes a certificate whose name changes between them.
 - **The table has no limit of its own.** A user who takes a new slot for every write can hold it at 11 million entries.
