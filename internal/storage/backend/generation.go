@@ -58,7 +58,7 @@ type generation struct {
 func (h *Handle) startGeneration(first *base) *generation {
 	g := &generation{
 		handle: h, file: first.file, base: first, cleaning: btree.Cleaning{More: true},
-		dirty: wait.NewSignal(), urgent: wait.NewSignal(), leeway: inheritedLeeway(first.usage.Garbage, time.Now()),
+		dirty: wait.NewSignal(), urgent: wait.NewSignal(), leeway: inheritedLeeway(first.usage, time.Now()),
 	}
 	g.drawNextFlush()
 	g.life, g.end = context.WithCancel(h.life)

@@ -3,6 +3,8 @@ package backend
 import (
 	"testing"
 	"time"
+
+	"github.com/swapline/swapline/internal/storage/btree"
 )
 
 func TestLeewayFollowsAHeavyLoadWithinItsBounds(t *testing.T) {
@@ -27,7 +29,7 @@ func TestLeewayFollowsAHeavyLoadWithinItsBounds(t *testing.T) {
 	if bytes := l.after(0, now, live, live, ample); bytes != usual {
 		t.Errorf("with no room for a second file it has %d bytes, and not %d", bytes, usual)
 	}
-	if bytes := l.after(0, now, live, ample, ample); bytes < roomyFactor*usual {
+	if bytes := l.after(0, now, live, ample, ample); bytes != roomyFactor*usual {
 		t.Errorf("with room to spare it has %d bytes, against %d", bytes, usual)
 	}
 	byData, byDisk := l.after(0, now, 1000, ample, ample), l.after(0, now, ample, 1000, ample)
@@ -57,7 +59,7 @@ func TestNeitherADipInTheLoadNorARestartLeavesMuchGarbageInExcess(t *testing.T) 
 	if after := second(0); after < before-alarmingExcess {
 		t.Errorf("a pause of 5 s takes the leeway from %d bytes to %d", before, after)
 	}
-	l = inheritedLeeway(before, now)
+	l = inheritedLeeway(btree.Usage{File: live + before, Live: live, Garbage: before}, now)
 	if after := second(0); after < before-2*alarmingExcess {
 		t.Errorf("a restart takes the leeway from %d bytes to %d", before, after)
 	}
