@@ -108,8 +108,13 @@ func (d Dataset) putBatch(ctx context.Context, kv clientv3.KV, ids []int, serial
 	}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids))) // a transaction cannot put a key twice
 	puts := make([]clientv3.Op, len(ids))
+	stamp := Stamp{Serial: serial}
+	if serial != 0 { // without a time, a rewrite would differ from the traffic's in bytes that never change there
+		stamp.Due = time.Now()
+	}
 	for i, id := range ids {
-		puts[i] = clientv3.OpPut(string(d.Key(id)), string(d.Value(Stamp{Key: id, Serial: serial})))
+		stamp.Key = id
+		puts[i] = clientv3.OpPut(string(d.Key(id)), string(d.Value(stamp)))
 	}
 	for attempt := 1; ; attempt++ {
 		limited, cancel := context.WithTimeout(ctx, loadTimeout)
