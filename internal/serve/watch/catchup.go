@@ -149,9 +149,13 @@ func (h *Hub) lowestReadable(least int64, file backend.Mark) (lowest int64, ok b
 func (h *Hub) passOverFile(view *backend.View, from int64) (end int64) {
 	end = min(from+passEvents, h.current.next, view.Mark().Revision+1)
 	budget := min(max(passEventsEach*h.countBehind(), leastPassEvents), passEvents)
+	source := historyIn(view)
+	if h.recent.has(from) {
+		source, end = h.recent.skim, min(end, h.recent.end)
+	}
 	h.pass(view, from, end, func(d *delivery) int64 {
 		var err error
-		end, err = readRevisions(view, from, end, budget, d.reach, d.offer)
+		end, err = readRevisions(source, from, end, budget, d.reach, d.offer)
 		d.fail(err)
 		return end
 	})
@@ -196,11 +200,20 @@ func (cs *cohorts) pass(h *Hub, reader backend.Reader, from, end int64, replay f
 	return d.cohort, end
 }
 
+// A history is [state.Skim] for one source of events.
+type history func(from, end int64, visit func(state.Event) bool) error
+
+func historyIn(r backend.Reader) history {
+	return func(from, end int64, visit func(state.Event) bool) error { return state.Skim(r, from, end, visit) }
+}
+
 // readRevisions lends the events of [from, end) to visit. It stops between two revisions
 // once it has read budget events or enough says so, and returns the first revision that it left out.
-func readRevisions(r backend.Reader, from, end int64, budget int, enough func(revision int64) bool, visit func(state.Event)) (int64, error) {
+func readRevisions(
+	source history, from, end int64, budget int, enough func(revision int64) bool, visit func(state.Event),
+) (int64, error) {
 	var last int64
-	err := state.Skim(r, from, end, func(event state.Event) bool {
+	err := source(from, end, func(event state.Event) bool {
 		revision := event.Kv.ModRevision
 		if last != 0 && revision > last && (budget <= 0 || enough(revision)) {
 			end = revision

@@ -101,6 +101,7 @@ type Hub struct {
 	late     cohorts // the watchers that are behind, and not known to lack room
 	outside  outsiders
 	shelf    shelf
+	recent   recentEvents
 	promised []int64 // where each request to a peer that is under way began
 	visited  int64   // where the last pass ended of those that go round the cohorts
 	passes   int
@@ -192,6 +193,9 @@ func (h *Hub) Run(ctx context.Context) {
 			replaying := !held && h.catchUp()
 			borrowed := !held && h.advanceFromShelf() // also for the watchers that have just caught up
 			h.behind.Store(int64(h.countBehind()))
+			if h.countBehind() == 0 {
+				h.recent.forget()
+			}
 			if h.tidyShelf(); h.current.tidy() || borrowed || replaying || h.unsettled {
 				h.inbox.wake.Raise()
 				turn.Stride()
@@ -264,6 +268,7 @@ func (h *Hub) advance(batches []batch) {
 		case b.from != 0 && b.from <= next:
 			d.reader = b.view
 			d.offerAll(b.events, next)
+			h.recent.add(b)
 			next = revision + 1
 		default:
 			d.finish(next)
@@ -294,6 +299,7 @@ func (h *Hub) readOmitted(view *backend.View) {
 func (h *Hub) jump() {
 	view := h.opts.Pin()
 	defer view.Release()
+	h.recent.forget() // the file may be another
 	h.recheckPermissions()
 	h.skipTo(view.Mark().Revision)
 }

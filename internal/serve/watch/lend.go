@@ -53,7 +53,7 @@ func (hugeRevision) Unwrap() error { return errHugeRevision }
 // appendEvents adds those of a Want's first revisions before end, and returns the first that it left out.
 func appendEvents(b []byte, r backend.Reader, want Want, end int64, mostBytes int) (_ []byte, next int64, err error) {
 	e := encoder{reader: r}
-	next, err = readRevisions(r, want.From, min(end, want.From+passEvents), passEvents,
+	next, err = readRevisions(historyIn(r), want.From, min(end, want.From+passEvents), passEvents,
 		func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
 		func(event state.Event) {
 			switch {
