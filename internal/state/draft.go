@@ -26,14 +26,14 @@ type Draft struct {
 	// basePlace is where a new base would go in the put's revision. It is zero if there is no such place.
 	basePlace uint32
 
-	// The rest is set by complete.
+	// The rest is set once it is complete.
 	layout
 	// promising is set if the layout goes by the version after which it was made, and by how it may share.
 	promising bool
 	may       sharing
 	after     locator
-	// refusal is set in place of the layout if the difference does not fit.
-	refusal error
+	// misfit is set in place of the layout if the difference is from another value.
+	misfit bool
 }
 
 // Drafts are those of one command or more, in the order of their puts.
@@ -81,45 +81,88 @@ func (ds Drafts) Complete(view *backend.View, p *backend.Preview) {
 	if err != nil {
 		return
 	}
-	k := keyspaceOf(view)
-	for i := range ds {
-		d := &ds[i]
-		entry, err := view.Previewed(p, schema.IndexBucket, d.key)
-		var old version
-		if entry != nil {
-			err = old.decodeIndexEntry(d.key, entry)
-		}
-		if err != nil || d.sent.present() && !d.sent.isFrom(&old) {
-			continue
-		}
-		may := shareLater
-		if rules.Differences && old.recentAt(k.revision) {
-			may = shareNow
-		}
-		_ = d.complete(k, &old, may)
+	for some := range slices.Chunk(ds, backend.MostExpected) {
+		some.completeTogether(view, p, rules)
 	}
 }
 
-// complete makes the layout for a put that replaces old.
-func (d *Draft) complete(k keyspace, old *version, may sharing) (err error) {
-	d.layout, d.refusal, d.after, d.may = layout{}, nil, old.at, may
+// completeTogether looks for the old records of some drafts side by side, and then for their bases.
+func (ds Drafts) completeTogether(view *backend.View, preview *backend.Preview, rules schema.Rules) {
+	k := keyspaceOf(view)
+	var olds [backend.MostExpected]*predecessor
+	records := make([]backend.RecordID, 0, backend.MostExpected)
+	for i := range ds {
+		old, ok := ds[i].guess(view, preview, rules)
+		if !ok {
+			continue
+		}
+		olds[i] = borrowPredecessor(&old)
+		if ds[i].needs(&old) {
+			records = append(records, old.at.id())
+		}
+	}
+	view.Expect(records)
+	records = records[:0]
+	for i, p := range olds[:len(ds)] {
+		if p != nil && p.form == recordDifference && ds[i].needs(&p.version) && p.fetchRecord(k) == nil {
+			base, _ := p.base()
+			records = append(records, base.id())
+		}
+	}
+	view.Expect(records)
+	for i, p := range olds[:len(ds)] {
+		if p != nil {
+			_ = ds[i].completeAfter(k, p)
+			p.release()
+		}
+	}
+}
+
+// guess takes the put to replace the key's version in a view, and its caller to have the right to read that.
+// It reports whether anything is left to do on that guess.
+func (d *Draft) guess(view *backend.View, p *backend.Preview, rules schema.Rules) (old version, more bool) {
+	if !d.completeUnlessPromising() {
+		return old, false
+	}
+	entry, err := view.Previewed(p, schema.IndexBucket, d.key)
+	if entry != nil {
+		err = old.decodeIndexEntry(d.key, entry)
+	}
+	d.may = shareLater
+	if rules.Differences && old.recentAt(view.Mark().Revision) {
+		d.may = shareNow
+	}
+	return old, err == nil && (!d.sent.present() || d.sent.isFrom(&old))
+}
+
+// needs reports whether completing the draft will read old's value.
+func (d *Draft) needs(old *version) bool {
+	return d.sent.present() || d.may == shareNow && old.comparable()
+}
+
+// completeUnlessPromising makes the layout if that does not depend on the old version, and otherwise reports true.
+func (d *Draft) completeUnlessPromising() (promising bool) {
 	d.promising = d.sent.present() || difference.Promising(d.value)
 	if !d.promising {
 		d.room = roomFor(d.key, d.value)
-		return nil
 	}
-	p := borrowPredecessor(old)
-	defer p.release()
+	return d.promising
+}
+
+// completeAfter makes the layout for a promising put that replaces p.
+func (d *Draft) completeAfter(k keyspace, p *predecessor) (err error) {
+	d.layout, d.after = layout{}, p.at
 	if d.sent.present() {
 		if err := p.fetch(k); err != nil {
 			return err
 		}
-		d.value, d.refusal = d.sent.expand(p.value)
-		if d.refusal != nil {
+		d.value = d.sent.expand(p.value)
+		d.misfit = d.value == nil
+		if d.misfit {
 			return nil
 		}
 	}
-	d.layout, err = p.layOut(k, d, may)
+	d.layout, err = p.layOut(k, d)
 	if d.form == recordDifference && !d.sent.present() { // its event must not hold on to the command
 		d.value = bytes.Clone(d.value)
 	}
@@ -151,15 +194,18 @@ func (u *update) beginDraft(put *pb.PutRequest, value []byte) *Draft {
 
 // settleDraft completes a draft, unless that has been done on the right guess.
 func (u *update) settleDraft(d *Draft, old *version) error {
-	done := d.room != nil || d.refusal != nil
-	if done && !d.promising {
+	done := d.room != nil || d.misfit
+	if done && !d.promising || !done && !d.completeUnlessPromising() {
 		return nil
 	}
 	may := u.sharingOf(d, old)
 	if done && d.after == old.at && d.may == may {
 		return nil
 	}
-	return d.complete(u.keyspace, old, may)
+	d.may = may
+	p := borrowPredecessor(old)
+	defer p.release()
+	return d.completeAfter(u.keyspace, p)
 }
 
 func (u *update) sharingOf(d *Draft, old *version) sharing {

@@ -8,7 +8,7 @@ func ExpectPrevious(view *backend.View, events []Event) (count int) {
 	records := make([]backend.RecordID, 0, backend.MostExpected)
 	for _, e := range events {
 		if e.previous.revision != 0 && e.undo == nil {
-			records = append(records, backend.RecordID{Major: uint64(e.previous.revision), Minor: e.previous.sub})
+			records = append(records, e.previous.id())
 		}
 	}
 	view.Expect(records)

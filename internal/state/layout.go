@@ -89,8 +89,7 @@ func (p *predecessor) fetch(k keyspace) (err error) {
 	if p.loaded && (p.form != recordDifference || p.baseBytes != nil) {
 		return nil
 	}
-	k.window = &p.window
-	if err := k.readRecord(&p.version, p.recordKey); err != nil || p.form != recordDifference {
+	if err := p.fetchRecord(k); err != nil || p.form != recordDifference {
 		return err
 	}
 	if p.baseBytes, err = p.bases.read(k.r, &p.version); err != nil {
@@ -99,13 +98,27 @@ func (p *predecessor) fetch(k keyspace) (err error) {
 	return p.expandFrom(p.baseBytes, &p.window)
 }
 
+// fetchRecord is the first step of fetch.
+func (p *predecessor) fetchRecord(k keyspace) error {
+	if p.difference != nil {
+		return nil
+	}
+	k.window = &p.window
+	read := p.version
+	if err := k.readRecord(&read, p.recordKey); err != nil {
+		return err
+	}
+	p.version = read
+	return nil
+}
+
 // layOut chooses how the put after p is stored. Its value must be promising.
-func (p *predecessor) layOut(k keyspace, d *Draft, may sharing) (layout, error) {
+func (p *predecessor) layOut(k keyspace, d *Draft) (layout, error) {
 	whole := recordWhole
 	switch {
-	case may == shareNever, p.form == recordApart && p.number%comparedEvery != 0:
+	case d.may == shareNever, p.form == recordApart && p.number%comparedEvery != 0:
 		whole = recordApart
-	case may == shareNow && p.comparable():
+	case d.may == shareNow && p.comparable():
 		if err := p.fetch(k); err != nil {
 			return layout{}, err
 		}

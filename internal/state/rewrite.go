@@ -55,13 +55,13 @@ func (s sentDifference) present() bool { return s.from != 0 }
 
 func (s sentDifference) isFrom(v *version) bool { return v.live() && v.at.revision == s.from }
 
-// expand returns the new value, in new memory.
-func (s sentDifference) expand(old []byte) ([]byte, error) {
-	value, err := difference.Expand(nil, old, s.encoded)
+// expand returns the new value, in new memory, or nil if the difference is from another.
+func (s sentDifference) expand(old []byte) []byte {
+	value, err := difference.Expand([]byte{}, old, s.encoded)
 	if err != nil || crc32.Checksum(value, castagnoli) != s.checksum {
-		return nil, ErrOtherValue
+		return nil
 	}
-	return slices.Clip(value), nil
+	return slices.Clip(value)
 }
 
 // A rewrite is the body of a kindRewrite. Its slices point into the command.
@@ -161,8 +161,11 @@ func (u *update) expandRewrite(put *pb.PutRequest) error {
 	if err := u.settleDraft(d, &old); err != nil {
 		return err
 	}
+	if d.misfit {
+		return ErrOtherValue
+	}
 	put.Value = d.value
-	return d.refusal
+	return nil
 }
 
 // WholeBytes returns about how long the command is with its value, if it is a rewrite.

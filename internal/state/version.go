@@ -9,6 +9,7 @@ import (
 
 	"github.com/swapline/swapline/internal/difference"
 	"github.com/swapline/swapline/internal/state/schema"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A locator names one change: its revision, and its place among the changes of
@@ -30,6 +31,10 @@ func (l locator) before(other locator) bool {
 }
 
 func (l locator) key() []byte { return l.append(make([]byte, 0, locatorBytes)) }
+
+func (l locator) id() backend.RecordID {
+	return backend.RecordID{Major: uint64(l.revision), Minor: l.sub}
+}
 
 func decodeLocator(b []byte) locator {
 	return locator{int64(binary.BigEndian.Uint64(b)), binary.BigEndian.Uint32(b[8:])}

@@ -28,7 +28,6 @@ A test now renews the longest lease and counts allocations.
 |---|---|---|---|---|
 | 286cadd5 | 4.0 | 0.6 | 0.4 | 0.9 |
 | Tables and drafts (a87823a3) | 3.4 | under 0.3 | 0.2, and 0.2 of prefetching | 0.8 |
-KEEPALIVE_ROW
 
 The host took up to 9 cores in the first run and under one in the second, so part of the fall is not the change's.
 
@@ -43,8 +42,6 @@ So raft now announces entries when it appends them, and readers look their keys 
 A **draft** is the put's record, with 64 spare bytes in front for the header. With [differences](differences.md) it also reads the old value, expands the new one and chooses its form.
 It is one function of the put and the version that it replaces. A reader calls it on a guess, and the applier calls it again if the guess was wrong.
 The trial in the roofline study had a second, simpler applier for prepared writes, without rights, leases or quotas. That was not built.
-
-DRAFT_ROWS
 
 This moves work, and saves none. With real values about one draft in eight is made again by the applier, after a flush or because it overtook the reader.
 
