@@ -58,3 +58,13 @@ On a full disk that would feed on itself. So the larger leeway now falls by at m
 
 Buffers now live for different times, so their heap has to be cleaned too. Letting it hold twice its live bytes, and not once, saved 10 B a write. The same for leaves saved 3, and was not kept.
 A flush also owes the cleaner for the pages that it replaces, and not only for its changes.
+
+| After a restart: a million keys, real values, the first 15 s at 44,500 a second; one run | Copied for a write |
+|---|---|
+| The leeway starts at zero | 360 |
+| It starts at the garbage that is there | 120 |
+
+## A long history, compacted at once
+
+Five minutes of history at 250,000 machines make a file of 28 GB, which did not fit beside other work. With 150 s, the file had 14 GB, and one compaction removed 6.7 million revisions.
+The engine ran at 44,500 writes a second for 90 s, from 20 s before that, on a model of a volume of 200 MB/s. The slowest 1% of its batches were 28 ms late, and the last 79 ms. The cleaner copied 9 B a write, since most extents died whole.

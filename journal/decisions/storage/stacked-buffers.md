@@ -42,3 +42,28 @@ A key is hashed once for all of them, and their slots are fetched side by side.
 It has a bit for each record, 4 MB at 20 million keys, and every commit wrote all of it. Between two compactions hardly any of those bits change.
 So under a heavy load a commit now lists only the extents that differ from the last whole manifest, until such short ones have cost as much as that did.
 A light load still writes whole ones. A base stays where it was written, so it could keep a file from being cut short, and the disk is idle then anyway.
+
+## Measured
+
+`BenchmarkFleet` in `internal/node/apply` gives one replica's engine the Kubernetes scene's writes, with no log. It ran on four cores of a busy machine, with its file in memory, so the bytes can be trusted and the times only roughly.
+Values are encrypted. Each row is one run: aged flat out by 24 million writes, or 15 million beside 20 million keys, and then at the fleet's rate for 30 s before and 60 s after.
+
+| Bytes for a write | Records | Leaves | Buffers and branches | Pages moved | Manifest | Records moved | All but records |
+|---|---|---|---|---|---|---|---|
+| 6 million keys, 10.6 GB, 89,000 a second: before | 1,043 | 283 | 262 | 18 | 58 | 490 | 1,111 |
+| After (a5edcd1d) | 1,020 | 72 | 137 | 17 | 10 | 308 | 543 |
+| With [the better guess](brief-records.md#a-better-guess), flat out, from 30 to 42 million writes | 1,020 | 70 | 128 | 12 | 10 | 200 | 418 |
+| With real values, after 30 million | 378 | 69 | 117 | 10 | 11 | 64 | 271 |
+| 20 million keys, 12.3 GB, 44,500 a second: before | 932 | 340 | 309 | 79 | 129 | 330 | 1,186 |
+| After (a5edcd1d) | 909 | 75 | 136 | 32 | 28 | 82 | 353 |
+
+So the index no longer grows with the keys. The first file took 18.9 GB in all three runs with encrypted values, and 16.7 with real ones. The second took 22.0 and 21.5, since ageing flat out earns the whole leeway.
+The cleaner's column is not settled in the second file: its cold keys are written once in 70 minutes, and a model of it at 35% garbage rose to 350 B, against 430 with one heap.
+
+The log adds about 1,050 B to an encrypted value of 900 B, going by the fleet's runs, and 141 B to a real one. That makes **about 2,400 B and 790 B,** against targets of 2,400 and 1,000, and goals of 1,600 and 700.
+Two copies of an encrypted value are already 2,000 B, so its goal needs the value to be written once.
+
+**It saves no CPU.** With a million keys and previous values, a write took 15.2 and 16.4 µs before, and 17.3 and 16.6 after. Fewer leaves are written, but lookups try more buffers and two heaps.
+That run also showed a mistake: with so few pages, flushes stopped growing, and the applier waited for a small overlay during each sweep. They now grow while pages are a sixteenth of the changes, and not an eighth.
+
+The price in space is that entries which buffers hide count as in use. They are about 0.3 of the leaves under a heavy load, until the quota or `defrag` empties the buffers.
