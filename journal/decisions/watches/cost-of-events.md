@@ -56,3 +56,9 @@ The link's window measures that rate, and would be the switch.
 |---|---|
 | Reading a delivery's previous values in the file's order | The benchmark's heartbeats go round in strict order, so their records are neighbours. Real ones have jitter, which spreads a delivery's over 30 times as many records |
 | Letting a broadcast wait for each connection's next reply | By arithmetic it saves a quarter of the writes, or 0.07 of a core, and holds a buffer for each connection. A broadcast costs 24 µs a connection, of which 18 are the kernel's |
+
+## What stands in the way
+
+The Kubernetes backlog left at about 375 MB/s on a busy machine, while the borrower, the sender and the client were each under half busy, and the watcher was mostly stalled.
+That points to the stream's 1 MiB, which a fast link empties before the hub has refilled it. With 4 MiB, a backlog of 13.8 s at 30,000 machines took 0.87 and 0.66 s, against 0.93 s and a disturbed 5.4 s.
+Those runs had four full cores, and so cannot show it. The limit stays until a run at full size does. No undisturbed run of that fleet through a swap was made after these changes.

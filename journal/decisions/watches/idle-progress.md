@@ -33,3 +33,4 @@ Most passes over history go to [the hindmost cohort](gathering-late-watchers.md)
 In a test with one newcomer before each pass, the first watcher had covered a tenth of its history after twice the passes that it needed.
 
 Now a sweep that a new watcher undercuts goes on to the head, and the next takes all who have come meanwhile. Watchers that merely stall are still gathered first, since going on without them would borrow their events twice.
+That the same fault made the full run's delay is inferred: the scene was not run again at full size.
