@@ -101,7 +101,13 @@ func (r *Reader) forward(ctx context.Context, round Round, j job) {
 func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Address, turn uint64, hop int) (gaveUp bool) {
 	var cancel context.CancelFunc
 	limit := min(round.limits.hop, round.left())
+	_, areRiders := j.(*carriage)
 	switch q, isQuery := j.(*query); {
+	case areRiders:
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		r.onReaching(ctx, round, longestRide, cancel)
+		return r.offerPatiently(ctx, j, round.Index, helper, r.helpers(turn, hop+1)...)
 	case !j.small():
 		return r.offerPatiently(ctx, j, round.Index, helper, r.helpers(turn, hop+1)...)
 	case isQuery && q.mayGrow(): // another helper would only send the same large reply behind this one
@@ -116,14 +122,21 @@ func (r *Reader) offer(ctx context.Context, round Round, j job, helper peer.Addr
 	}
 	ctx, cancel = context.WithTimeout(ctx, limit)
 	defer cancel()
-	if !round.cold && !round.outside { // when the machines are busy, the helper may be further behind than this replica
-		go func() {
-			if r.file.await(ctx, round.Index, limit) {
-				cancel()
-			}
-		}()
-	}
+	r.onReaching(ctx, round, limit, cancel)
 	return offerOnce(ctx, j, round.Index, helper)
+}
+
+// onReaching calls reached if this replica becomes able to answer the round within limit.
+// When the machines are busy, a helper may be further behind than this replica.
+func (r *Reader) onReaching(ctx context.Context, round Round, limit time.Duration, reached func()) {
+	if round.cold || round.outside {
+		return
+	}
+	go func() {
+		if r.file.await(ctx, round.Index, limit) {
+			reached()
+		}
+	}()
 }
 
 func offerOnce(ctx context.Context, j job, index uint64, helper peer.Address) (gaveUp bool) {

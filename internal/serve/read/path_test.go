@@ -33,3 +33,20 @@ func TestAForwardedReadIsAnsweredHereOnceTheFileOvertakesItsHelper(t *testing.T)
 		storetest.Equal(t, "the wait", time.Since(began), lag)
 	})
 }
+
+func TestAForwardedListGoesOnHereOnceTheFileOvertakesItsHelper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, cluster := leftBehind(t, 0, 0)
+		r.file.verdict = func() *health.Verdict { return new(health.Verdict) }
+		cluster.index++ // which the helpers never reach
+		const lag = applyLimit + helperLimit/5
+		time.AfterFunc(lag, func() {
+			late := []apply.Entry{{Index: cluster.index, Term: 1, Command: storetest.Put(7)}}
+			r.file.store.Applier.Enqueue(late, func([]state.Member) {})
+		})
+		began := time.Now()
+		storetest.Equal(t, "it goes on here", (<-startList(r, everyKey())).proceeded, true)
+		storetest.Equal(t, "calls to helpers", cluster.smallCalls.Load(), 1)
+		storetest.Equal(t, "the wait", time.Since(began), lag)
+	})
+}
