@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,6 +107,42 @@ func TestNoTwoCallersShareAKeyOfTheirOwnPrefixes(t *testing.T) {
 }
 
 // Promises: access-20.
+// Promises: access-20.
+func TestNoNameReachesAnothersKeysThroughASecondPrefix(t *testing.T) {
+	names := []string{"a", "b", "ab", "z"}
+	prefixes := rapid.Custom(func(t *rapid.T) string {
+		parts := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b"}), 1, 3).Draw(t, "parts")
+		place := rapid.IntRange(0, len(parts)-1).Draw(t, "place")
+		return strings.Join(slices.Insert(parts, place, "{user}"), "/")
+	})
+	n := nodeWithFleet(t)
+	n.do(&pb.AuthRoleAddRequest{Name: "other"})
+	n.check(n.tryRule(Server, auth.Rule{Kind: auth.OwnPrefix, Role: "fleet", Text: "/s/{user}/"}, true))
+	rapid.Check(t, func(t *rapid.T) {
+		first, second := prefixes.Draw(t, "first"), prefixes.Draw(t, "second")
+		n.setRule(auth.OwnPrefix, "fleet", first, "read")
+		refusal := n.tryRule(Server, auth.Rule{Kind: auth.OwnPrefix, Role: "other", Text: second, Permission: "read"}, false)
+		if refusal == nil {
+			n.check(n.tryRule(Server, auth.Rule{Kind: auth.OwnPrefix, Role: "other", Text: second}, true))
+		}
+		n.check(n.tryRule(Server, auth.Rule{Kind: auth.OwnPrefix, Role: "fleet", Text: first}, true))
+
+		shared := false
+		for _, one := range names {
+			for _, another := range names {
+				x, y := strings.Replace(first, "{user}", one, 1), strings.Replace(second, "{user}", another, 1)
+				shared = shared || one != another && (strings.HasPrefix(x, y) || strings.HasPrefix(y, x))
+			}
+		}
+		if shared && refusal == nil {
+			t.Fatal("two names share keys, and the second prefix was accepted")
+		}
+	})
+	for _, apart := range []string{"/s/{user}/", "/s/{user}/logs/", "/t/logs/{user}/", "{user}/", "/t/log/s/{user}/"} {
+		n.setRule(auth.OwnPrefix, "fleet", apart, "read")
+	}
+}
+
 func TestAUserNeverSharesANameOrAPlaceholderWithAnOutsider(t *testing.T) {
 	n := nodeWithFleet(t, "jwt:*")
 	n.expectPut(t, jwtOf("a"), "/s/jwt:a/k", nil)

@@ -28,6 +28,11 @@ var (
 	errTooManyRules = status.Errorf(codes.FailedPrecondition, "swapline: roles may have %d rules in all", mostRules)
 )
 
+func errCrossed(by Rule) error {
+	return status.Errorf(codes.FailedPrecondition,
+		"swapline: with this prefix and %q of the role %q, one name could reach another's keys", by.Text, by.Role)
+}
+
 // A policy is the rules of all roles, in order.
 type policy []Rule
 
@@ -191,6 +196,7 @@ func (a *edit) changePolicy(change RuleChange) error {
 		return err
 	}
 	place, found := slices.BinarySearchFunc(rules, change.Rule, compareRules)
+	crossed := slices.IndexFunc(rules, change.crosses)
 	switch {
 	case change.Remove && !found:
 		return errNoSuchRule
@@ -200,6 +206,8 @@ func (a *edit) changePolicy(change RuleChange) error {
 		return nil
 	case found:
 		rules[place] = change.Rule
+	case crossed >= 0:
+		return errCrossed(rules[crossed])
 	case len(rules) >= mostRules:
 		return errTooManyRules
 	default:

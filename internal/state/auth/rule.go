@@ -134,6 +134,29 @@ func (c RuleChange) validatePrefix() error {
 	return nil
 }
 
+// crosses reports whether two rules are prefixes by which one name could reach another's keys,
+// as the name config does with /m/{user}/ and /m/config/{user}/.
+func (r Rule) crosses(other Rule) bool {
+	if r.Kind != OwnPrefix || other.Kind != OwnPrefix {
+		return false
+	}
+	own, others := strings.Split(r.Text, "/"), strings.Split(other.Text, "/")
+	if slices.Index(own, placeholder) == slices.Index(others, placeholder) {
+		return false // any key that both have is of one name
+	}
+	a, b := nearest(own, others), nearest(others, own)
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
+}
+
+// nearest joins the parts of a prefix, with the name that brings it closest to another.
+func nearest(parts, other []string) string {
+	place, name := slices.Index(parts, placeholder), "anyone"
+	if place < len(other) && other[place] != "" {
+		name = other[place]
+	}
+	return strings.Replace(strings.Join(parts, "/"), placeholder, name, 1)
+}
+
 func compareRules(a, b Rule) int {
 	return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Text, b.Text))
 }

@@ -17,6 +17,7 @@ Only the first of each was built.
 | Where `{user}` lives | In rules beside etcd's permissions | In them, a stored prefix would change its meaning with an upgrade |
 | Backups and monitoring | Powers that a role is given | With built-in names, an existing role called `backup` would gain every value |
 | `{user}` | Fills one whole part of the prefix | With only a slash after it, `b` under `/x{user}/` meets `xb` under `/{user}/` |
+| Two prefixes with `{user}` in different parts | The second is refused if some name would bring them together, as `config` does `/m/{user}/` and `/m/config/{user}/`. At first it was accepted, which [leaked](../../reviews/breaking-request-ids-and-identities.md) | Shutting out such names would have a new rule take a machine's rights away unasked |
 | Deleting a user whose name fits a pattern | Refused until the name is blocked | Allowing it breaks the promise that a deleted user's certificate opens nothing. Blocking unasked would shut out a fleet whose users are being cleared away |
 | Ending streams | A timer for each, tied to the JWT's key | Going through 90,000 streams twice a second costs when nothing expires. Closing the connection hits a proxy's other callers |
 
