@@ -101,6 +101,9 @@ func (c *historyCommand) fromArchive(ctx context.Context, filter history.Filter,
 	if err := cmp.Or(err, lines.Flush()); err != nil {
 		return unlessReaderLeft(err)
 	}
+	if len(walked.Legs)+len(walked.Damaged) == 0 { // an empty list would say that nobody changed anything
+		return errors.New("nothing was searched, as the archive lacks that time: `snapshot status` shows what it covers")
+	}
 	fmt.Fprintf(os.Stderr, "Changes listed: %d.\n", lines.count.Load())
 	for _, leg := range walked.Legs {
 		fmt.Fprintf(os.Stderr, "Searched after %v, through %v, in era %d of cluster %s.\n",

@@ -90,6 +90,10 @@ Changes listed: 13.`
 		t.Errorf("eve deleted %d keys, want %d: %.500s", got, manyKeys, deletions)
 	}
 
+	if said, err := a.swapline("history", "app/", "--archive", a.dir, "--until", "24h"); err == nil {
+		t.Errorf("a time before the archive began passed for one with no changes: %s", said)
+	}
+
 	kept := a.history("app/", "--endpoints", voter.ClientURL, "--user", "root:pw")
 	for _, want := range []string{`-  delete app/b  was "leased"`, "listed: 3,", "have been compacted", "only --archive"} {
 		if !strings.Contains(kept, want) {
