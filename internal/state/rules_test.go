@@ -107,7 +107,6 @@ func TestNoTwoCallersShareAKeyOfTheirOwnPrefixes(t *testing.T) {
 }
 
 // Promises: access-20.
-// Promises: access-20.
 func TestNoNameReachesAnothersKeysThroughASecondPrefix(t *testing.T) {
 	names := []string{"a", "b", "ab", "z"}
 	prefixes := rapid.Custom(func(t *rapid.T) string {
@@ -143,6 +142,7 @@ func TestNoNameReachesAnothersKeysThroughASecondPrefix(t *testing.T) {
 	}
 }
 
+// Promises: access-20.
 func TestAUserNeverSharesANameOrAPlaceholderWithAnOutsider(t *testing.T) {
 	n := nodeWithFleet(t, "jwt:*")
 	n.expectPut(t, jwtOf("a"), "/s/jwt:a/k", nil)
