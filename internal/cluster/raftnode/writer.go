@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -85,6 +86,16 @@ func (w *writer) mayMarkLater() bool {
 	return !w.written && settled && untimed && len(n.voters) > 1 && n.Store.Version() >= compat.Fourth
 }
 
+// isNeedless reports whether this log is behind what others have applied, and the others can commit without it.
+func (w *writer) isNeedless() bool {
+	n := w.node
+	if n.Store.LastIndex() >= n.Health.Newest() {
+		return false
+	}
+	heard := n.peers.recent(health.ReportLifetime)
+	return hasMajority(n.voters, func(id uint64) bool { return heard[id].Fit })
+}
+
 func (w *writer) run() {
 	w.node.tasks.Go(w.marker.run)
 	for {
@@ -113,6 +124,7 @@ func (w *writer) sync() error {
 			file, change, proven = n.transfer.takeAccepted(), w.unsavedChange.Load(), n.prover.proven.Load()
 			markHere, markLater = w.voted || change != 0 || file != nil, w.mayMarkLater()
 			w.voted, w.written = false, false
+			n.Store.Log.GiveWay(w.isNeedless())
 		}
 	})
 	if !dirty {

@@ -33,7 +33,7 @@ type startEngine func(btree.Device, *btree.Cache) (*btree.File, *btree.Snapshot,
 
 // newFile starts the engine on an open file, and returns its last commit. After an error, raw is closed.
 func newFile(raw *vfs.File, cache *btree.Cache, start startEngine) (*base, error) {
-	f := &file{path: raw.Name(), device: newDevice(raw, flushDelay), bases: map[*base]struct{}{}}
+	f := &file{path: raw.Name(), device: newDevice(raw, vfs.FlushDelay), bases: map[*base]struct{}{}}
 	f.unpinned = wait.NewSignal()
 	engine, last, err := start(f.device, cache)
 	if err != nil {

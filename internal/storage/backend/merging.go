@@ -27,7 +27,7 @@ func (f *file) startMerging(ctx context.Context, merge *btree.Merge) *merging {
 		defer close(m.copied)
 		defer again.Close() // all that counts has been synced
 		turn := cores.Turn{Rank: cores.Upkeep}
-		m.Copy(newDevice(again, backgroundDelay), func() error { turn.Stride(); return ctx.Err() })
+		m.Copy(newDevice(again, vfs.BackgroundDelay), func() error { turn.Stride(); return ctx.Err() })
 	}()
 	return m
 }

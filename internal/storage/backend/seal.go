@@ -18,5 +18,5 @@ func Seal(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(btree.Seal(newDevice(raw, flushDelay)), raw.Close())
+	return errors.Join(btree.Seal(newDevice(raw, vfs.FlushDelay)), raw.Close())
 }

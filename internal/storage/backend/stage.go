@@ -33,7 +33,7 @@ type Staging struct {
 		bytes  int
 		waited time.Duration
 	}
-	behind writeBehind
+	behind vfs.WriteBehind
 	pacer  pacer
 	supply pageSupply
 	check  *arrivalCheck
@@ -54,7 +54,7 @@ func (h *Handle) Stage(size int64) (*Staging, error) {
 		return nil, err
 	}
 	s := &Staging{handle: h, path: h.temporaryPath(), size: size, began: time.Now(), pacer: pacer{size: size}}
-	s.behind.target = backgroundDelay
+	s.behind = vfs.NewWriteBehind(vfs.BackgroundDelay)
 	var err error
 	if s.file, err = vfs.Create(stepStageCreate, s.path); err != nil {
 		h.remove(s.path)
@@ -72,7 +72,7 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		return 0, damaged("the snapshot is longer than the %d bytes announced", s.size)
 	}
 	for written < len(p) {
-		piece := s.behind.cut(p[written:])
+		piece := s.behind.Cut(p[written:])
 		began := time.Now()
 		if err := s.file.WriteAt(stepStageWrite, piece, s.offset); err != nil {
 			return written, err
@@ -80,7 +80,7 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		s.spent.writing += time.Since(began)
 		written += len(piece)
 		s.offset += int64(len(piece))
-		if s.unsent += len(piece); s.unsent >= s.behind.piece()*3/4 {
+		if s.unsent += len(piece); s.unsent >= s.behind.Piece()*3/4 {
 			if err := s.writeBack(); err != nil {
 				return written, err
 			}
@@ -101,9 +101,9 @@ func (s *Staging) Skip(n int64) error {
 // writeBack starts the new bytes on their way to the disk.
 func (s *Staging) writeBack() error {
 	var waited time.Duration
-	start := s.behind.offset + s.behind.length
+	start := s.behind.End()
 	err := vfs.Do(stepStageWriteBack, func() (err error) {
-		waited, err = s.behind.send(s.file, start, s.offset-start)
+		waited, err = s.behind.Send(s.file, start, s.offset-start)
 		return err
 	})
 	s.spent.writeBack += waited

@@ -2,13 +2,6 @@ package backend
 
 import "time"
 
-// For bulk.go.
-const (
-	// These are the waits for a piece that a writer puts up with. The one that accepts more takes the disk from the other.
-	backgroundDelay = 1500 * time.Microsecond // staging and cleaning
-	flushDelay      = 4 * time.Millisecond
-)
-
 // For clean.go.
 const (
 	// cleaningTime is how long the garbage that is in excess should take to go, at the present pace.

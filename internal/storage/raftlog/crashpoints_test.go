@@ -77,6 +77,27 @@ func TestFailedSyncIsFinal(t *testing.T) {
 	}
 }
 
+func TestABatchThatGivesWayIsStillWholeOrAbsent(t *testing.T) {
+	dir, d := faulttest.New(t)
+	l := open(t, dir)
+	l.GiveWay(true)
+	want := syncBatch(t, l, 5_000, 600_000, 900_000, 10, 700_000, 10)
+
+	must(t, d.Set(fault.Plan{Rules: []fault.Rule{{Step: string(stepWriteBack), Action: fault.NoSpace, Skip: 2}}}))
+	appendBatch(l, 900_000, 900_000, 900_000, 900_000, 10)
+	if err := l.Sync(); !errors.Is(err, ErrBroken) || errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("sync: %v", err)
+	}
+	abandon(t, l)
+	must(t, d.Set(fault.Plan{}))
+	for range 2 {
+		l = open(t, dir)
+		wantEntries(t, l, want)
+		abandon(t, l)
+		must(t, d.PowerCut())
+	}
+}
+
 // A killed process leaves its last batch in the page cache. Once a restart has
 // shown that batch, it may be acknowledged, so a power cut must not take it.
 func TestOpenSecuresWhatItShows(t *testing.T) {

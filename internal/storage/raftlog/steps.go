@@ -4,12 +4,13 @@ import "github.com/swapline/swapline/internal/storage/vfs"
 
 // Writing a batch.
 const (
-	stepWrite    vfs.Step = "log.write"
-	stepSync     vfs.Step = "log.sync"
-	stepMark     vfs.Step = "log.mark"
-	stepMarkSync vfs.Step = "log.mark.sync"
-	stepCut      vfs.Step = "log.cut" // erases a batch that is torn or did not fit
-	stepCutEnd   vfs.Step = "log.cut.sync"
+	stepWrite     vfs.Step = "log.write"
+	stepWriteBack vfs.Step = "log.writeback" // of a large batch that gives way
+	stepSync      vfs.Step = "log.sync"
+	stepMark      vfs.Step = "log.mark"
+	stepMarkSync  vfs.Step = "log.mark.sync"
+	stepCut       vfs.Step = "log.cut" // erases a batch that is torn or did not fit
+	stepCutEnd    vfs.Step = "log.cut.sync"
 )
 
 // Preparing a segment.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swapline/swapline/internal/epoch"
+	"github.com/swapline/swapline/internal/storage/vfs"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -42,6 +43,9 @@ type writer struct {
 	buf        []byte
 	frames     []frame
 	compressor *compressor // nil before the upgrade
+
+	givesWay bool // see [Log.GiveWay]
+	behind   vfs.WriteBehind
 }
 
 // marking is how far the mark has got. Mark shares it with the writer.
@@ -99,6 +103,11 @@ func (l *Log) SyncUnmarked() error {
 	}
 	return l.writeMark()
 }
+
+// GiveWay says whether the next batches may leave the disk to others. It is for a log that catches up, and that no
+// commit waits for. Its batches have megabytes, and sent at once they would hold up every other sync, and starve the
+// flusher of the same replay. It must not overlap a sync.
+func (l *Log) GiveWay(may bool) { l.writer.givesWay = may }
 
 // writeMark records that the last batch is whole. Nothing else could tell its loss from a
 // power cut during its write. It must follow the batch's sync, or it might be saved alone.
@@ -237,6 +246,7 @@ func (b *batch) size() int64 {
 // write writes b as frames, which it leaves in w.frames, and returns their end.
 func (w *writer) write(b *batch) (end int64, err error) {
 	w.frames = w.frames[:0]
+	w.behind.Restart(w.end)
 	buf := w.buf[:0]
 	f := frame{start: w.end, batch: w.batch + 1, flags: b.flags, prev: b.prev, state: b.state}
 	if b.flags&flagNote != 0 {
@@ -261,10 +271,33 @@ func (w *writer) write(b *batch) (end int64, err error) {
 			if err != nil || len(rest) == 0 {
 				return f.end, err
 			}
+			if err := w.sendAhead(f.end); err != nil {
+				return f.end, err
+			}
 			buf = buf[:0]
 		}
 		f = frame{start: f.end, batch: f.batch, prev: position{f.prev.index + f.count, f.term}, state: f.state}
 	}
+}
+
+// sendAhead sends the whole pages of a batch, up to an offset, to the disk in pieces, if the log gives way.
+func (w *writer) sendAhead(end int64) error {
+	for w.givesWay {
+		start := w.behind.End()
+		pieceEnd := (start + int64(w.behind.Piece())) &^ (pageSize - 1)
+		if pieceEnd > end {
+			break
+		}
+		err := vfs.Do(stepWriteBack, func() error {
+			_, err := w.behind.Send(w.segment.file, start, pieceEnd-start)
+			return err
+		})
+		if err != nil {
+			// The kernel may have dropped the bytes, and no sync will say so again.
+			return errors.New(err.Error())
+		}
+	}
+	return nil
 }
 
 // frameful returns the leading entries that share a frame.

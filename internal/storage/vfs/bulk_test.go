@@ -1,4 +1,4 @@
-package backend
+package vfs
 
 import (
 	"testing"
@@ -30,8 +30,8 @@ func (d *modelDisk) share(targets ...time.Duration) (rates []int, queue time.Dur
 			if w.target = targets[i]; w.now > now {
 				continue
 			}
-			done := d.write(now, w.piece())
-			if w.now, w.bytes = max(now, w.done), w.bytes+w.piece(); w.done > 0 {
+			done := d.write(now, w.Piece())
+			if w.now, w.bytes = max(now, w.done), w.bytes+w.Piece(); w.done > 0 {
 				w.note(w.now-w.sent, w.now-now)
 			}
 			w.sent, w.done = now, done
@@ -52,7 +52,7 @@ func TestLoneWriterGetsMostOfAnyDisk(t *testing.T) {
 		"slow":    {modelDisk{rate: 125 << 20, latency: time.Millisecond}, 120},
 		"distant": {modelDisk{rate: 500 << 20, latency: 5 * time.Millisecond}, 400},
 	} {
-		if rates, _ := c.disk.share(backgroundDelay); rates[0] < c.least {
+		if rates, _ := c.disk.share(BackgroundDelay); rates[0] < c.least {
 			t.Errorf("%s: %d MiB/s, want %d", name, rates[0], c.least)
 		}
 	}
@@ -60,7 +60,7 @@ func TestLoneWriterGetsMostOfAnyDisk(t *testing.T) {
 
 func TestWritersThatFillADiskKeepItsQueueShort(t *testing.T) {
 	disk := modelDisk{rate: 600 << 20}
-	rates, queue := disk.share(backgroundDelay, flushDelay, flushDelay, flushDelay, flushDelay)
+	rates, queue := disk.share(BackgroundDelay, FlushDelay, FlushDelay, FlushDelay, FlushDelay)
 	// With whole pieces the queue is 33 ms, and each has a fifth.
 	if queue > 17*time.Millisecond || rates[0] >= rates[1] {
 		t.Errorf("a queue of %v, at %v MiB/s", queue, rates)
@@ -69,7 +69,7 @@ func TestWritersThatFillADiskKeepItsQueueShort(t *testing.T) {
 
 func TestWriterKeepsItsLeastRateBesideOnesThatNeverGiveWay(t *testing.T) {
 	disk := modelDisk{rate: 600 << 20}
-	if rates, _ := disk.share(backgroundDelay, time.Hour, time.Hour, time.Hour); rates[0] < leastBulkRate>>20*9/10 || rates[0] >= rates[1] {
+	if rates, _ := disk.share(BackgroundDelay, time.Hour, time.Hour, time.Hour); rates[0] < leastBulkRate>>20*9/10 || rates[0] >= rates[1] {
 		t.Errorf("%v MiB/s", rates)
 	}
 }

@@ -1,10 +1,6 @@
-package backend
+package vfs
 
-import (
-	"time"
-
-	"github.com/swapline/swapline/internal/storage/vfs"
-)
+import "time"
 
 // A sync of a log is three to five requests, one after the other, and each waits for all that the disk has queued.
 // So large writes go in pieces, two at a time, and the pieces shrink while they find a queue. That needs no word
@@ -18,6 +14,12 @@ const (
 	leastBulkRate = 100 << 20
 )
 
+// These are the waits for a piece that a writer puts up with. The one that accepts more takes the disk from the other.
+const (
+	BackgroundDelay = 1500 * time.Microsecond // staging, cleaning, and a log that catches up
+	FlushDelay      = 4 * time.Millisecond
+)
+
 // A governor sizes a writer's pieces by how long they wait, as LEDBAT sizes a connection's window.
 type governor struct {
 	target   time.Duration
@@ -26,7 +28,8 @@ type governor struct {
 	usual    time.Duration // the mean of the last waits
 }
 
-func (g *governor) piece() int { return max(int(g.size)&^(pieceUnit-1), smallestPiece) }
+// Piece returns how many bytes to send at a time.
+func (g *governor) Piece() int { return max(int(g.size)&^(pieceUnit-1), smallestPiece) }
 
 // note takes a piece that was found to be done so long after its start, and how much of that the writer waited.
 func (g *governor) note(took, waited time.Duration) {
@@ -42,15 +45,27 @@ func (g *governor) note(took, waited time.Duration) {
 	g.size = min(max(g.size, smallestPiece, leastBulkRate*g.usual.Seconds()), largestPiece)
 }
 
-// writeBehind has at most two pieces of a file on their way to the disk at once.
-type writeBehind struct {
+// A WriteBehind has at most two pieces of a file on their way to the disk at once.
+type WriteBehind struct {
 	governor
 	offset, length int64
 	sent           time.Time
 }
 
-// send starts a piece on its way, waits for the one before, and returns how long that took.
-func (w *writeBehind) send(f *vfs.File, offset, length int64) (time.Duration, error) {
+// NewWriteBehind returns one whose pieces put up with this much delay.
+func NewWriteBehind(delay time.Duration) WriteBehind {
+	return WriteBehind{governor: governor{target: delay}}
+}
+
+// End returns where the last piece ended.
+func (w *WriteBehind) End() int64 { return w.offset + w.length }
+
+// Restart forgets the last piece, which has been synced, and goes on from an offset.
+func (w *WriteBehind) Restart(offset int64) { w.offset, w.length = offset, 0 }
+
+// Send starts a piece on its way, waits for the one before, and returns how long that took.
+// An error counts as a failed sync.
+func (w *WriteBehind) Send(f *File, offset, length int64) (time.Duration, error) {
 	before := *w
 	w.offset, w.length, w.sent = offset, length, time.Now()
 	if err := f.StartWriteBack(offset, length); err != nil || before.length == 0 {
@@ -62,10 +77,10 @@ func (w *writeBehind) send(f *vfs.File, offset, length int64) (time.Duration, er
 	return waited, err
 }
 
-// cut returns the next piece of p. It leaves no small remainder.
-func (g *governor) cut(p []byte) []byte {
-	if len(p) < g.piece()+smallestPiece/2 {
+// Cut returns the next piece of p. It leaves no small remainder.
+func (g *governor) Cut(p []byte) []byte {
+	if len(p) < g.Piece()+smallestPiece/2 {
 		return p
 	}
-	return p[:g.piece()]
+	return p[:g.Piece()]
 }
