@@ -24,6 +24,9 @@ const (
 	// By default Swapline's log holds as many bytes as its file, between these two. etcd's holds less.
 	leastDefaultLog = 64 << 20
 	mostDefaultLog  = 512 << 20
+	// For a voter that is away for up to awaitedAbsence, it keeps up to one part in awaitedShare of the file.
+	awaitedAbsence = time.Minute
+	awaitedShare   = 3
 	// closeBehind is how far behind the leader a replica has caught up.
 	closeBehind = 50 * time.Millisecond
 	// staleSample discards a comparison of two indexes read too far apart.
@@ -180,6 +183,8 @@ func (r *run) writesToMiss(file int64) int64 {
 	missed := int64(2*r.retention() + r.retention()/2)
 	if r.Retain == 0 {
 		kept := min(max(file, leastDefaultLog), mostDefaultLog)
+		inAbsence := r.pace().Writes * awaitedAbsence.Seconds() * float64(r.dataset().MeanBytes())
+		kept = max(kept, min(file/awaitedShare, int64(inAbsence)))
 		missed = (kept + kept/4) / int64(r.dataset().MeanBytes())
 	}
 	if r.Fault == Pause {
