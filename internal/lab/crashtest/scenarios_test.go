@@ -115,6 +115,7 @@ func servingScenarios() []scenario {
 			r.victim = r.leader()
 			return func() {}
 		}},
+		{name: "catching up", voters: 3, prepare: missLargeWrites, points: passes(2, "log.writeback")},
 		{name: "shutdown", voters: 1, points: at("log.close"), prepare: func(r *rig) func() {
 			r.serve()
 			return func() { _ = r.victim.Terminate(r.t.Context()) }
@@ -218,6 +219,28 @@ func fallBehind(r *rig) func() {
 	r.serve()
 	r.lag()
 	return r.start
+}
+
+// missLargeWrites has a follower get more of the log at once than raft keeps in flight, and too little to need a file.
+func missLargeWrites(r *rig) func() {
+	r.serve()
+	leader := r.leader()
+	r.victim = r.other(leader)
+	r.converge()
+	return func() {
+		// The entries may outrun the reports that tell the victim of its lag.
+		r.await("a batch that gives way", func(context.Context) error {
+			passed, err := r.disk().Passed()
+			if err != nil || slices.Contains(passed, "log.writeback") {
+				return err
+			}
+			r.victim.Pause()
+			r.write(leader, keptEntries-2, 1400<<10)
+			r.victim.Resume()
+			time.Sleep(trimDelay)
+			return errors.New("there was none")
+		})
+	}
 }
 
 // applySlowly restarts a follower, before the log has left it behind, with an applier that cannot keep up with the load.

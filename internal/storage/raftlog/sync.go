@@ -268,10 +268,10 @@ func (w *writer) write(b *batch) (end int64, err error) {
 				w.buf = buf
 			}
 			err := w.segment.write(buf, f.end-int64(len(buf)))
-			if err != nil || len(rest) == 0 {
-				return f.end, err
+			if err == nil {
+				err = w.sendAhead(f.end)
 			}
-			if err := w.sendAhead(f.end); err != nil {
+			if err != nil || len(rest) == 0 {
 				return f.end, err
 			}
 			buf = buf[:0]
