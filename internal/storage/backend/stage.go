@@ -80,7 +80,8 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		s.spent.writing += time.Since(began)
 		written += len(piece)
 		s.offset += int64(len(piece))
-		if s.unsent += len(piece); s.unsent >= s.behind.Piece()*3/4 {
+		s.unsent += len(piece)
+		if s.unsent >= s.behind.Piece()*3/4 {
 			if err := s.writeBack(); err != nil {
 				return written, err
 			}

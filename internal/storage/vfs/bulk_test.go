@@ -31,7 +31,8 @@ func (d *modelDisk) share(targets ...time.Duration) (rates []int, queue time.Dur
 				continue
 			}
 			done := d.write(now, w.Piece())
-			if w.now, w.bytes = max(now, w.done), w.bytes+w.Piece(); w.done > 0 {
+			w.now, w.bytes = max(now, w.done), w.bytes+w.Piece()
+			if w.done > 0 {
 				w.note(w.now-w.sent, w.now-now)
 			}
 			w.sent, w.done = now, done
@@ -69,7 +70,8 @@ func TestWritersThatFillADiskKeepItsQueueShort(t *testing.T) {
 
 func TestWriterKeepsItsLeastRateBesideOnesThatNeverGiveWay(t *testing.T) {
 	disk := modelDisk{rate: 600 << 20}
-	if rates, _ := disk.share(BackgroundDelay, time.Hour, time.Hour, time.Hour); rates[0] < leastBulkRate>>20*9/10 || rates[0] >= rates[1] {
+	rates, _ := disk.share(BackgroundDelay, time.Hour, time.Hour, time.Hour)
+	if rates[0] < leastBulkRate>>20*9/10 || rates[0] >= rates[1] {
 		t.Errorf("%v MiB/s", rates)
 	}
 }
