@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -71,10 +72,14 @@ func TestKubernetesBehindTheProxyNoticesNoDarkReplica(t *testing.T) {
 	const callLimit, configMaps = 2 * time.Second, "/api/v1/namespaces/default/configmaps"
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
-	s := &swap{t: t, ctx: ctx, Cluster: clustertest.Start(t, cluster.Options{Size: 5, TLS: true})}
-	front := "http://" + clustertest.FreeAddress(t)
+	s := &swap{t: t, ctx: ctx, Cluster: clustertest.Start(t, cluster.Options{Size: 5, TLS: true, MutualTLS: true})}
+	dir, err := os.MkdirTemp("", "proxy") // a socket's path is short
+	s.check(err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	front := "unix://" + dir + "/socket"
 	s.start(exec.CommandContext(ctx, clustertest.Binary(t), "proxy",
-		"--endpoints="+strings.Join(s.Endpoints(), ","), "--cacert="+s.CAFile(), "--listen-client-urls="+front))
+		"--endpoints="+strings.Join(s.Endpoints(), ","), "--listen-client-urls="+front,
+		"--cacert="+s.CAFile(), "--cert="+s.RootCertFile(), "--key="+s.RootCertFile()))
 	kubectl := s.startAPIServer(front)
 	s.awaitAPIServer(kubectl)
 	api, through := s.apiServerOf(kubectl), clustertest.Client(t, clientv3.Config{Endpoints: []string{front}})
