@@ -58,6 +58,7 @@ func (c *call) run(ctx context.Context) error {
 		c.copies.slot = c.conn.slots.take()
 		defer c.conn.slots.put(c.copies.slot)
 	}
+	c.conn.retries.earn()
 	for failures := 0; ; failures++ {
 		l, err := c.conn.pool.get(ctx)
 		if err != nil {
@@ -74,17 +75,21 @@ func (c *call) run(ctx context.Context) error {
 			return final
 		}
 		if !moved && !errors.Is(err, errBehind) { // a new link has its own back-off
-			c.conn.pause(ctx, l, failures+1)
+			c.conn.pause(ctx, l, err, failures+1)
 		}
 	}
 }
 
 // pause waits after a failure, but no longer than the client stays with that replica.
-func (c *Conn) pause(ctx context.Context, l *link, failures int) {
+func (c *Conn) pause(ctx context.Context, l *link, why error, failures int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.left, cancel)()
-	wait.Sleep(ctx, backOff(failures, firstRetry, longestRetry))
+	if overloaded(why) {
+		wait.Sleep(ctx, backOff(failures, firstOverload, longestOverload))
+	} else {
+		wait.Sleep(ctx, backOff(failures, firstRetry, longestRetry))
+	}
 }
 
 // judge returns the error with which the call ends, or nil if it needs another round.
@@ -102,6 +107,8 @@ func (c *call) judge(ctx context.Context, err error) error {
 	}
 	again := mishap && c.mishaps < mostMishaps || !mishap && transient(err) && !c.search.hopeless(ctx, err)
 	switch {
+	case overloaded(err) && !doubt && !c.conn.retries.spend():
+		return err // or else the retries would keep the overload going
 	case again && (!doubt || hasID):
 		return nil
 	case !doubt && is(err, clientwire.ErrForgotten):
@@ -165,9 +172,7 @@ func (c *call) hedgeDelay(l *link) time.Duration {
 	if c.class != keyRead && c.class != write {
 		return 0
 	}
-	if c.conn.hedges.Load() < hedgeCost*mostHedges {
-		c.conn.hedges.Add(1)
-	}
+	c.conn.hedges.earn()
 	distance := 4 * l.roundTrip()
 	switch _, hasSpare, _ := c.conn.pool.state(); {
 	case c.class == write:
@@ -203,10 +208,9 @@ func (c *call) hedge(ctx context.Context, slow *link, h *hedge, endFirst context
 	h.err = errNotHedged
 	_, _, hasChoice := c.conn.pool.state()
 	doubt, hasID := c.copies.state()
-	if h.abandoned.Load() || !hasChoice || doubt && !hasID || c.conn.hedges.Load() < hedgeCost {
+	if h.abandoned.Load() || !hasChoice || doubt && !hasID || !c.conn.hedges.spend() {
 		return
 	}
-	c.conn.hedges.Add(-hedgeCost)
 	l, err := c.conn.pool.other(ctx, slow)
 	if err != nil {
 		return

@@ -24,11 +24,12 @@ import (
 // A Conn is a gRPC connection to a whole cluster, for etcd's generated clients. It keeps all of the package's promises.
 // A call may bring a token of its own in its metadata, if the configuration has no user or token.
 type Conn struct {
-	pool   *pool
-	close  context.CancelFunc
-	login  login
-	slots  slots
-	hedges atomic.Int32 // the allowance, of which each takes hedgeCost
+	pool  *pool
+	close context.CancelFunc
+	login login
+	slots slots
+	// hedges and retries bound what the client adds to the load of a cluster that has too much.
+	hedges, retries allowance
 
 	// mu guards the newest revision that any caller has been shown, and its cluster.
 	mu      sync.Mutex
@@ -58,7 +59,7 @@ func NewConn(config Config) (*Conn, error) {
 		p.endpoints = append(p.endpoints, newEndpoint(at, true))
 	}
 	c := &Conn{pool: p, login: login{config: &p.config, turn: make(chan struct{}, 1)}}
-	c.hedges.Store(hedgeCost * mostHedges)
+	c.hedges.burst, c.retries.burst = mostHedges, mostRetries
 	p.life, c.close = context.WithCancel(context.Background())
 	if !config.NoDiscovery || config.Zone != "" {
 		go c.discover()
@@ -68,6 +69,26 @@ func NewConn(config Config) (*Conn, error) {
 
 // Close ends all calls and streams.
 func (c *Conn) Close() { c.close() }
+
+// An allowance lets one call in extraCost be sent an extra time, after a burst.
+type allowance struct {
+	burst int32
+	spent atomic.Int32
+}
+
+func (a *allowance) earn() {
+	if a.spent.Load() > 0 {
+		a.spent.Add(-1)
+	}
+}
+
+func (a *allowance) spend() (allowed bool) {
+	if a.spent.Load() > (a.burst-1)*extraCost {
+		return false
+	}
+	a.spent.Add(extraCost)
+	return true
+}
 
 var errNotProtobuf = status.Error(codes.Internal, "swapline: the client carries only protobuf messages")
 

@@ -66,7 +66,7 @@ func (d *download) start(reply proto.Message) error {
 		if !overloaded(err) {
 			l.strike(1)
 		}
-		d.conn.pause(d.ctx, l, failures)
+		d.conn.pause(d.ctx, l, err, failures)
 	}
 }
 

@@ -225,8 +225,9 @@ func (m *movingStream) rest(ctx context.Context, last *leg, why error, failures 
 	if l.left.Err() == nil {
 		if !overloaded(why) {
 			l.strike(mostStrikes) // a replica ends a stream in order to move it
+			failures += 2         // which leaves time for a dial
 		}
-		m.conn.pause(ctx, l, failures+2) // which leaves time for a dial
+		m.conn.pause(ctx, l, why, failures)
 		return
 	}
 	// All the clients of a replica lose it at once. Those that wait for nothing need not all dial at once.

@@ -44,10 +44,12 @@ const (
 	hedgeRead, hedgeAndDial = 50 * time.Millisecond, 250 * time.Millisecond
 	// hedgeWrite outlasts an election. It is for a replica that answers probes and is cut off from the others.
 	hedgeWrite = 500 * time.Millisecond
-	// One call in hedgeCost may be hedged, and mostHedges in a burst, so that a slow cluster gets little more load.
-	hedgeCost, mostHedges = 10, 10
+	// One call in extraCost may be hedged, and as many sent again after a refusal for overload. The others are the bursts.
+	extraCost, mostHedges, mostRetries = 10, 10, 100
 	// firstRetry and longestRetry bound the pause after a call or a stream has failed.
 	firstRetry, longestRetry = 20 * time.Millisecond, time.Second
+	// A refusal for overload takes longer pauses, which make four tries in 5 s where those would make twelve.
+	firstOverload, longestOverload = 500 * time.Millisecond, 4 * time.Second
 	// leaderPatience is how long a caller who requires a leader waits while one replica after another has none.
 	leaderPatience = 3 * time.Second
 	// anchorLife is well within the 90 s for which the busiest cluster takes an anchor. See package clientwire.

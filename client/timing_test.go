@@ -39,7 +39,7 @@ type stage struct {
 	// used has had the last read.
 	used                atomic.Pointer[puppet]
 	reads, puts, writes atomic.Int32
-	down                atomic.Bool
+	down, overloaded    atomic.Bool
 
 	mu    sync.Mutex
 	dials []time.Time
@@ -62,7 +62,7 @@ func (p *puppet) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Range
 }
 
 func (p *puppet) Put(context.Context, *pb.PutRequest) (*pb.PutResponse, error) {
-	if p.stage.puts.Add(1) == 1 {
+	if p.stage.puts.Add(1) == 1 || p.stage.overloaded.Load() {
 		return nil, rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return nil, rpctypes.ErrGRPCTimeout
@@ -226,6 +226,27 @@ func TestAWriteWithNoIDIsSentAgainOnlyIfItHadNoEffect(t *testing.T) {
 	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
 		if _, err := c.Put(t.Context(), "k", "v"); !client.OutcomeUnknown(err) || s.puts.Load() != 2 {
 			t.Errorf("it got %v after %d sends", err, s.puts.Load())
+		}
+	})
+}
+
+func TestAnOverloadedClusterGetsFewRetries(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
+		s.overloaded.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var writers sync.WaitGroup
+		for range 1000 {
+			time.Sleep(time.Millisecond)
+			writers.Go(func() {
+				if _, err := c.Put(ctx, "k", "v"); !errors.Is(err, rpctypes.ErrTooManyRequests) {
+					t.Errorf("a write got %v", err)
+				}
+			})
+		}
+		writers.Wait()
+		if puts := s.puts.Load(); puts > 1000+100+110 {
+			t.Errorf("1,000 writes became %d", puts)
 		}
 	})
 }

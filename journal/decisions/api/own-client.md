@@ -42,6 +42,38 @@ It decodes only requests that the client must look into, and only the header of 
 A token does not protect a certificate by itself: a cluster with authentication off takes any token, and there the certificate is the only lock. So the proxy asks whether authentication is on, at most once a second, and refuses TCP callers if not.
 It also sends the gateway's header for them, on which a replica takes no user from the certificate.
 
+## Measured
+
+All of it on a machine that others were using.
+
+| What | Result |
+|---|---|
+| kube-apiserver behind the proxy, with its replica paused, as a follower and as the leader | No list again. The slowest call took 0.51 to 0.53 s, in three runs of each |
+| What the proxy adds to a median, three runs (`BenchmarkTheProxy`) | A read 0.25, 0.25 and 0.28 ms. A put 0.28, 0.29 and 0.34 ms. Six runs on busier cores gave 0.28 to 0.48 ms. The target was 0.3 |
+| The proxy's memory | 41 MB, of which 28 are the pages of the binary. The target was 50 |
+| The same while 100 watch streams all lag behind a flood | 390 to 480 MB, and 960 in a second flood with the first one's streams open |
+
+The streams' windows of 4 MiB looked like the cause of that memory, and were not: it was 415 MB with 256 KiB. The likely cause is that each stream holds a few copies of one large response. The window is now 1 MiB.
+
+### Under a fleet
+
+`bench --client swapline`, with the Kubernetes fleet under real conditions. One run each. No answer was wrong, and no watch listed again.
+
+At 125,000 machines a rolling restart was held: none of 1,173,740 calls failed, and the slowest took 647 ms. The generator, on grpc-go, took 8 cores.
+In three other runs it fell behind, so they do not show what a failure costs. **The target of no failed call at 250,000 is not met.**
+
+| Machines | Fault | Cores of the generator; kept waiting by the host | Calls that failed, nearly all writes at their deadline of 5 s |
+|---|---|---|---|
+| 250,000 | None yet: the steady load was not held | 11.9; 1.6 | 33,289 |
+| 125,000 | A dark zone | 9.5; 12.1 | 390,380 of 1,461,998, from the fault on |
+| 250,000, with one watcher | A killed leader | 12.5; 8.4 | 280,878 of 454,541, most of them before the fault |
+
+The servers had cores to spare, and writes stayed late for tens of seconds. That looks like an overload which feeds itself: the client then sent each write that was refused for overload again, up to twelve times.
+It now pauses longer, and only one call in ten may be sent again for that reason. **That has not been run at this size,** and refusals were not counted, so the cause is a guess.
+With 50 clients at a light load, a killed leader failed none of 2,690 calls, and the slowest took 99 ms.
+
+The direct fleet was not tried: 90,000 connections of grpc-go do not fit beside the servers. Its target needs the generator's lean client to act as this one does.
+
 ## What a second model's tests found
 
 Within half an hour of the first landing, on real processes. A fifth finding is in [the entry on IDs](../writes/request-ids.md).
