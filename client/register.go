@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"os"
@@ -20,7 +21,7 @@ import (
 )
 
 // ErrLeaseLost says that the store has ended a registration's lease, or has refused to renew it until its time
-// ran out. Another may hold its keys now.
+// ran out, or was restored without its keys. Another may hold its keys now.
 var ErrLeaseLost = errors.New("swapline: the lease is lost")
 
 // RegisterOptions describe a [Registration].
@@ -30,7 +31,13 @@ type RegisterOptions struct {
 	// Keys are written under the lease, all at once.
 	Keys map[string]string
 	// File, if set, remembers the lease, so that a program which restarts within the TTL keeps it.
+	// One that restarts with another TTL or other keys revokes it, and takes a new one.
 	File string
+}
+
+// purpose is a checksum of what a lease is taken for.
+func (o RegisterOptions) purpose() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %q", o.TTL, slices.Sorted(maps.Keys(o.Keys))))
 }
 
 // A Registration is a lease that is being renewed, and its keys. Unlike etcd's session it does not give up in an
@@ -43,6 +50,10 @@ type Registration struct {
 	life      context.Context
 	end       context.CancelCauseFunc
 	stopped   chan struct{}
+
+	// gets read the keys. claimedIn is the cluster in which they were last seen on the lease, or zero before the claim.
+	gets      []clientv3.Op
+	claimedIn atomic.Uint64
 }
 
 // Register takes a lease, waits until no other lease holds any of the keys, and writes them.
@@ -59,7 +70,7 @@ func (c *Client) Register(ctx context.Context, options RegisterOptions) (*Regist
 		return nil, err
 	}
 	r := &Registration{client: c, stopped: make(chan struct{})}
-	if err := r.takeLease(ctx, file, options.TTL); err != nil {
+	if err := r.takeLease(ctx, file, options); err != nil {
 		file.close()
 		return nil, err
 	}
@@ -127,15 +138,18 @@ func (r *Registration) noteRenewal(sent time.Time, seconds int64) {
 }
 
 // takeLease renews the lease in the file, or else is granted a new one.
-func (r *Registration) takeLease(ctx context.Context, file leaseFile, ttl time.Duration) error {
-	seconds := int64((ttl + time.Second - 1) / time.Second)
-	if cluster, id := file.read(); id != 0 {
+func (r *Registration) takeLease(ctx context.Context, file leaseFile, options RegisterOptions) error {
+	seconds := int64((options.TTL + time.Second - 1) / time.Second)
+	if cluster, id, purpose := file.read(); id != 0 {
 		sent := time.Now()
 		reply, err := r.client.KeepAliveOnce(ctx, id)
 		if err == nil && reply.GetClusterId() == cluster {
-			r.lease = id
-			r.noteRenewal(sent, reply.TTL)
-			return nil
+			if purpose == options.purpose() {
+				r.lease = id
+				r.noteRenewal(sent, reply.TTL)
+				return nil
+			}
+			_, err = r.client.Revoke(ctx, id)
 		}
 		if err != nil && !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			return err
@@ -148,7 +162,7 @@ func (r *Registration) takeLease(ctx context.Context, file leaseFile, ttl time.D
 	}
 	r.lease = grant.ID
 	r.noteRenewal(sent, grant.TTL)
-	return file.write(grant.GetClusterId(), grant.ID)
+	return file.write(grant.GetClusterId(), grant.ID, options.purpose())
 }
 
 func (r *Registration) keepAlive() {
@@ -187,9 +201,30 @@ func (r *Registration) renewOnOneStream() error {
 		if reply.TTL <= 0 {
 			return r.noteLoss(rpctypes.ErrLeaseNotFound)
 		}
+		if err := r.confirmClaim(ctx, reply.Header.GetClusterId()); err != nil {
+			return r.noteLoss(err)
+		}
 		r.noteRenewal(sent, reply.TTL)
 	}
 	return ctx.Err()
+}
+
+// confirmClaim reads the keys if the cluster has been replaced. A backup can have the lease from before its claim.
+func (r *Registration) confirmClaim(ctx context.Context, cluster uint64) error {
+	if last := r.claimedIn.Load(); last == 0 || last == cluster {
+		return nil
+	}
+	found, err := r.client.Txn(ctx).Then(r.gets...).Commit()
+	if err != nil {
+		return err
+	}
+	for _, response := range found.Responses {
+		if kvs := response.GetResponseRange().Kvs; len(kvs) == 0 || kvs[0].Lease != int64(r.lease) {
+			return rpctypes.ErrLeaseNotFound
+		}
+	}
+	r.claimedIn.Store(cluster)
+	return nil
 }
 
 // claim writes the keys once no other lease has any.
@@ -217,7 +252,8 @@ func (r *Registration) claim(ctx context.Context, keys map[string]string) error 
 			return r.noteLoss(err)
 		}
 		if claimed.Succeeded {
-			r.token = claimed.Header.Revision
+			r.token, r.gets = claimed.Header.Revision, gets
+			r.claimedIn.Store(claimed.Header.ClusterId)
 			return nil
 		}
 	}
@@ -257,7 +293,7 @@ func (r *Registration) awaitChange(ctx context.Context, key string, after int64)
 // The zero value stands for no file.
 type leaseFile struct{ *fileutil.LockedFile }
 
-const leaseFileFormat = "cluster %016x lease %016x\n"
+const leaseFileFormat = "cluster %016x lease %016x purpose %08x\n"
 
 func openLeaseFile(path string) (leaseFile, error) {
 	if path == "" {
@@ -271,21 +307,22 @@ func openLeaseFile(path string) (leaseFile, error) {
 }
 
 // read gives no lease for a file that is empty or torn. The keys then come free within a TTL.
-func (f leaseFile) read() (cluster uint64, lease clientv3.LeaseID) {
+func (f leaseFile) read() (cluster uint64, lease clientv3.LeaseID, purpose uint32) {
 	if f.LockedFile == nil {
-		return 0, 0
+		return 0, 0, 0
 	}
-	if _, err := fmt.Fscanf(io.LimitReader(f, 100), "cluster %x lease %x\n", &cluster, &lease); err != nil {
-		return 0, 0
+	_, err := fmt.Fscanf(io.LimitReader(f, 100), "cluster %x lease %x purpose %x\n", &cluster, &lease, &purpose)
+	if err != nil {
+		return 0, 0, 0
 	}
-	return cluster, lease
+	return cluster, lease, purpose
 }
 
-func (f leaseFile) write(cluster uint64, lease clientv3.LeaseID) error {
+func (f leaseFile) write(cluster uint64, lease clientv3.LeaseID, purpose uint32) error {
 	if f.LockedFile == nil {
 		return nil
 	}
-	if _, err := f.WriteAt(fmt.Appendf(nil, leaseFileFormat, cluster, int64(lease)), 0); err != nil {
+	if _, err := f.WriteAt(fmt.Appendf(nil, leaseFileFormat, cluster, int64(lease), purpose), 0); err != nil {
 		return err
 	}
 	return f.Sync()

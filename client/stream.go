@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -212,6 +213,8 @@ func (m *movingStream) run(ctx context.Context) error {
 			return final.error
 		case m.finished():
 			return io.EOF
+		case is(err, clientwire.ErrTokenEnded) && !m.conn.login.needed(): // only the caller can bring another
+			return err
 		case !transient(err) || search.hopeless(ctx, err):
 			return err
 		}
@@ -223,7 +226,7 @@ func (m *movingStream) run(ctx context.Context) error {
 func (m *movingStream) rest(ctx context.Context, last *leg, why error, failures int) {
 	l := last.link
 	if l.left.Err() == nil {
-		if !overloaded(why) {
+		if !overloaded(why) && !is(why, clientwire.ErrTokenEnded) {
 			l.strike(mostStrikes) // a replica ends a stream in order to move it
 			failures += 2         // which leaves time for a dial
 		}

@@ -1,5 +1,14 @@
 package clientwire
 
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// ErrTokenEnded has the code after which clients open a stream again, with the JWT that they have by then.
+// Unlike others with that code, it is no reason to leave the replica.
+var ErrTokenEnded = status.Error(codes.Unavailable, "swapline: the JWT of this call is not valid any more")
+
 // Greet is the admin call with which a client gets an anchor, and learns of the other replicas. Any user may make it.
 // As in all admin calls, each message is a google.protobuf.BytesValue that holds JSON.
 const (

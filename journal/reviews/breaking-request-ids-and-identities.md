@@ -17,9 +17,10 @@ The table of replies and the checks of tokens held. Most finds have one cause: *
 | **A wrong answer.** `WaitFor` returned for the caller's own write, and `Get` gave an old value | The mirror's file was from a rebuilt cluster, with a higher revision | `WaitFor` and `Age` compare the cluster too |
 | **A lease was lost in silence**, with `Err` still nil | A JWT could only be given in a call's context, and the renewals had none | `Config.Token`. A token in the context is refused, and lasting refusals end the registration |
 | **The proxy in front of etcd gave 1,001 of 3,502 events**, with no error | The header of etcd's response can be ahead of its events, and the client dropped all below it as repeats | Only events and progress notifications move a watcher on |
+| **Two registrations held one key** after a restore | The backup had the lease of one that was still waiting, so its renewals went on without its key | A renewal from another cluster counts only once the keys are seen on the lease |
 | `history` listed no changes, and succeeded, for a time that the archive lacked, and for a bucket with no base yet | Nothing told an empty search from none | It fails |
-| A registration that restarted with its file and other options renewed its old key for ever, and kept a TTL of 1 h in place of 3 s | The lease was taken up as it was | Reported, and open |
-| When a JWT expired, a watch through the proxy ended as denied for clients other than Go's, where a replica says `Unavailable`. The proxy also left a healthy replica | The end of a stream was taken for the replica's failure | Reported, and open |
+| A registration that restarted with its file and other options renewed its old key for ever, and kept a TTL of 1 h in place of 3 s | The lease was taken up as it was | The file has a checksum of the TTL and the keys. If that differs, the lease is revoked |
+| When a JWT expired, a watch through the proxy ended as denied for clients other than Go's, where a replica says `Unavailable`. The proxy also left a healthy replica | The end of a stream was taken for the replica's failure | The error is passed on, and counts against no replica |
 
 The manual now also says that an empty file of keys removes none, and that `quota list` has no row for a name without a user. A lease keeps only a hash of its owner's name.
 

@@ -14,9 +14,7 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -24,9 +22,6 @@ import (
 // refusedStreamLife is how long a stream lasts whose JWT was refused, which is time enough to tell its client why.
 // It must end, since the JWT could pass a later check, and nothing would then watch for its expiry.
 const refusedStreamLife = 2 * time.Second
-
-// errTokenEnded has the code after which clients open the stream again, with the JWT that they have by then.
-var errTokenEnded = status.Error(codes.Unavailable, "swapline: the JWT of this call is not valid any more")
 
 // A Namer names the callers of one replica. The zero Namer names none.
 type Namer struct {
@@ -123,7 +118,7 @@ func (n Namer) Limit(call *rpc.Stream, token string) {
 		trusted, until = known.key.trusted, known.until
 	}
 	valid, release := context.WithDeadline(trusted, until)
-	spare := context.AfterFunc(valid, func() { call.End(errTokenEnded) })
+	spare := context.AfterFunc(valid, func() { call.End(clientwire.ErrTokenEnded) })
 	context.AfterFunc(call.Context(), func() {
 		spare()
 		release()
