@@ -40,6 +40,21 @@ The credit is one user's: twice its usual writes under way. It doubles if the pi
 
 The last row is the price. An open overload also passes for a second or two in every ten, with up to 2,048 writes under way.
 
+## Many equal users
+
+On slow volumes, writes took 50 ms, and each of the fleet's eight users had 64 under way. One that then piled up alone waited long for its credit: 8% of two seconds' writes were late.
+Holding back one of many equals spares nobody. So a user is no longer suspect if the others together get as many writes done in 25 ms. Eight equals are left alone until writes take 175 ms.
+
+## At full size
+
+Single runs of the fleet at 250,000 machines, through a swap. The builds differ in other work too, and the last two ran on other machines.
+
+| | Write p99, steady; after the return |
+|---|---|
+| Before | 217; 352 ms, and 44; 336 ms |
+| After | 92; 164 ms |
+| After, with the disk in its slow mode until the return | 2.9 s; 250 ms |
+
 ## What is left
 
 A load still waits once for as long as 2,048 of its writes take to come: 186 ms in a wave of 250,000 machines, and longer at lower rates.

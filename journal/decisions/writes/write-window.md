@@ -27,6 +27,11 @@ has one, so the window would never have filled.
 
 The window also caps throughput at about 3,200 writes of 1 KB for each commit: 30,000 a second if a commit takes 100 ms.
 
+## A burst on slow disks
+
+With syncs of 400 ms, over half of 6,000 puts at once were refused. The window held a commit's time of applying, but counted that as 100 ms at most. Letting it follow slow syncs, up to 400 ms, changed nothing: 2,400 to 3,600 were still refused.
+The whole burst had been priced before any of it was applied, at the cost of lone writes, so each commit took about a thousand. Writes that wait now become cheaper with the applier. With both changes none was refused, in three runs. The second was not tried alone.
+
 ## Measured
 
 Five replicas on three cores of a busy shared machine, offered 30,000 writes/s, 20,000 reads/s and 30,000 more reads in
