@@ -99,3 +99,22 @@ func TestTheCacheOfChainsIsBounded(t *testing.T) {
 		t.Errorf("it has %d entries, and room for %d", len(cache.passed), fit)
 	}
 }
+
+// BenchmarkVerifyingAChain times what the cache saves of a handshake.
+func BenchmarkVerifyingAChain(b *testing.B) {
+	ca := certstest.Authority(b, "ca")
+	shown := []*x509.Certificate{ca.Issue(b, "client").Leaf}
+	for name, known := range map[string]bool{"known": true, "new": false} {
+		b.Run(name, func(b *testing.B) {
+			cache := cacheFor(ca)
+			for b.Loop() {
+				if !known {
+					cache.forget(fingerprintOf(shown))
+				}
+				if _, err := cache.verify(shown); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
