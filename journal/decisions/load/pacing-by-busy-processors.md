@@ -38,6 +38,13 @@ That measures the harm itself. Such a load is paced 3% of the time, and a fleet 
 
 The first version let each trial decide. While a host stalled the replicas, over half of the poller's passes in the 3 s after a return were unpaced. It now takes two trials.
 
+Clients that wait were timed on five cores that they shared with three replicas, on a noisy host. The old build ran first and last, and the new one between. The old build's own spread hides any loss below a third.
+
+| Thousands a second | 12 clients | 96 | 768 |
+|---|---|---|---|
+| Puts: old; new | 3.1, 6.5; 2.7, 4.7 | 20, 28; 22, 20 | 37, 59; 42, 48 |
+| Gets: old; new | 8.3, 13.6; 7.5, 10.5 | 33, 53; 33, 40 | 65, 83; 68, 68 |
+
 ## Measured
 
 The proxied fleet at 250,000 machines under real conditions, steady, on a quiet machine. One run each. The second build also has [cheaper polls and links](../reads/polls-beside-raft.md)

@@ -49,5 +49,7 @@ at once unless one is ahead of them. That change was not timed.
 With 66,000 requests a second in plain text, one run each, the median read went from 2.17 to 1.84 ms and its p99 from 5.7 to 4.1. CPU did not change (103 and 106 µs a request).
 
 A read still waits for its own applier to reach the index. With the host stealing six cores, that wait and the forwarding after it were the larger part of the tail, at a p99 of
-36 and 132 ms against the index's 42. Answering early, when no entry up to the index touches the key, was not built: the reply's revision must cover those entries,
+36 and 132 ms against the index's 42. Small lists, which are two reads in five there, stayed with their helper even once their own file had caught up. They now leave it, as reads of one key did.
+
+Answering early, when no entry up to the index touches the key, was not built: the reply's revision must cover those entries,
 and only applying them tells how many succeed.
