@@ -67,3 +67,11 @@ Two copies of an encrypted value are already 2,000 B, so its goal needs the valu
 That run also showed a mistake: with so few pages, flushes stopped growing, and the applier waited for a small overlay during each sweep. They now grow while pages are a sixteenth of the changes, and not an eighth.
 
 The price in space is that entries which buffers hide count as in use. They are about 0.3 of the leaves under a heavy load, until the quota or `defrag` empties the buffers.
+
+## The whole fleet beside 20 million keys: not held
+
+One run of `many-keys` at 250,000 machines (91f4f446), with three replicas on one disk, since five do not fit. No answer was wrong of 23 million, and the returning replica caught up in 58 s, writing 305 MB/s.
+But the steady write p99 was 1.5 s and the read p99 246 ms, and 30,000 writes were refused. A replica wrote 40 MB/s of log and 55 of file.
+
+The cause is not known. The machine was new, so its files grew into memory that had never been touched, and its host kept 7.5 processors waiting. Three replicas also carried the reads and watches of five.
+One engine alone takes these writes with three quarters of a core. The next run should write the machine's memory first, and take profiles.
