@@ -76,6 +76,8 @@ The two builds differ by much more than this entry's changes. In the fleet's run
 
 ## What is left
 
+[A later entry](a-volume-for-each-replica.md) has the log give way in a replay.
+
 **60,000 writes a second of 1.4 KB are not mended.** The files grow to 5.5 GB, so the device is slow before the replica returns, and four replicas need 590 MB/s. Staging got 120 MB/s, there was no catch-up in 25 s, and writes failed.
 With `--steady 8s` the device turned slow only at the return: one run caught up in 16.7 s and passed its gates, where eadf1a9 had not caught up in 20 s.
 
