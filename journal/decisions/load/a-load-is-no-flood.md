@@ -40,6 +40,9 @@ The credit is one user's: twice its usual writes under way. It doubles if the pi
 
 The last row is the price. An open overload also passes for a second or two in every ten, with up to 2,048 writes under way.
 
+Beside the real flood of 3,000 puts, another user's median is now 7.0, 9.7 and 9.5 ms, in turns with 5.4, 7.0 and 7.6 for 286cadd5. The aim is under 12. The builds differ in their pacing too, so the cause of that gap is not known.
+On a very busy machine, two earlier runs gave 15.5 and 20.3 ms, where a put alone took 4. The second missed the aim.
+
 ## Many equal users
 
 On slow volumes, writes took 50 ms, and each of the fleet's eight users had 64 under way. One that then piled up alone waited long for its credit: 8% of two seconds' writes were late.
