@@ -362,7 +362,7 @@ func TestAFloodWaitsAndIsNamed(t *testing.T) {
 		if strings.Contains(printed, "framed") {
 			t.Errorf("top believed a forged token:\n%s", printed)
 		}
-		return lacks(printed, `WATCHES\n5 `, `USER.*\nmachine .* 3\n`, `PREFIX.*\nmine/hot/ `)
+		return lacks(printed, `RANGE MS/S\n5 `, `USER.*\nmachine .* 3 +[\d.]+\n`, `PREFIX.*\nmine/hot/ `)
 	}), nil)
 
 	basic := func(user, secret string) string {
