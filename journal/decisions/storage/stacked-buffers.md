@@ -53,14 +53,18 @@ Values are encrypted. Each row is one run: aged flat out by 24 million writes, o
 | 6 million keys, 10.6 GB, 89,000 a second: before | 1,043 | 283 | 262 | 18 | 58 | 490 | 1,111 |
 | After (a5edcd1d) | 1,020 | 72 | 137 | 17 | 10 | 308 | 543 |
 | With [the better guess](brief-records.md#a-better-guess), flat out, from 30 to 42 million writes | 1,020 | 70 | 128 | 12 | 10 | 200 | 418 |
+| The same file, then 80 s at that rate on a modelled volume | 1,017 | 68 | 121 | 11 | 9 | 218 | 427 |
 | With real values, after 30 million | 378 | 69 | 117 | 10 | 11 | 64 | 271 |
 | 20 million keys, 12.3 GB, 44,500 a second: before | 932 | 340 | 309 | 79 | 129 | 330 | 1,186 |
 | After (a5edcd1d) | 909 | 75 | 136 | 32 | 28 | 82 | 353 |
 
-So the index no longer grows with the keys. The first file took 18.9 GB in all three runs with encrypted values, and 16.7 with real ones. The second took 22.0 and 21.5, since ageing flat out earns the whole leeway.
+So the index no longer grows with the keys. The first file took 18.9 GB in each run with encrypted values, and 16.7 with real ones. The second took 22.0 and 21.5, since ageing flat out earns the whole leeway.
 The cleaner's column is not settled in the second file: its cold keys are written once in 70 minutes, and a model of it at 35% garbage rose to 350 B, against 430 with one heap.
 
-The log adds about 1,050 B to an encrypted value of 900 B, going by the fleet's runs, and 141 B to a real one. That makes **about 2,400 B and 790 B,** against targets of 2,400 and 1,000, and goals of 1,600 and 700.
+The modelled volume had 158 MB/s, which is what the log leaves of 250. The slowest 1% of the applier's batches were 48 ms late there, and the last 115 ms.
+
+The log adds about 1,050 B to an encrypted value of 900 B, going by the fleet's runs, and 141 B to a real one. That makes **about 2,440 B and 790 B,** against targets of 2,400 and 1,000, and goals of 1,600 and 700.
+So the first is missed by a little, and only with garbage of three quarters of the live bytes.
 Two copies of an encrypted value are already 2,000 B, so its goal needs the value to be written once.
 
 **It saves no CPU.** With a million keys and previous values, a write took 15.2 and 16.4 µs before, and 17.3 and 16.6 after. Fewer leaves are written, but lookups try more buffers and two heaps.
