@@ -74,7 +74,8 @@ So a write costs about 790 B with the log on the large file, where 1,000 were re
 
 - **That one put in a request was enough.** A base needs a place after its revision's changes, which is known at once only for a single put. But the benchmark ages its file with transactions of 100, so no key had a base when the traffic began.
   Batching clients would have fared the same. The place is now the number of operations plus the put's own.
-- **Then the file still took 65 MB/s.** The aged values had no time in their stamps, so the first write of each key in a run changed bytes of its base. That was the benchmark's fault. It does show the worst case: a change in every value at once costs one whole write each, as it did before.
+- **Then the file still took 65 MB/s.** The aged values had no time in their stamps, so the first write of each key in a run changed bytes of its base. That was the benchmark's fault, and shows the worst case: one whole write for each key, as before.
+  With that mended, almost no write makes a base, and the file still takes 62 MB/s in the run's first seconds. The profile shows the cleaner moving extents down after the ageing, which it does at 40 MiB/s.
 - **That previous values would be free.** The applier has the old value at hand, and gives each event the way back to it. But a watcher of everything fills its stream for a moment all the time, and its events then came from the file: 4.1 of the hub's 4.4 s in 10.
   The hub now keeps the last 32 MB of events while anyone is behind.
 - **Release 5 exported a backup with differences without a word,** as keys with no name. The form was first marked by a key's length of zero. It is now a length that is too large, so that release refuses. The file's own format has risen since, too.
