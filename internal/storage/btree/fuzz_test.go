@@ -40,11 +40,16 @@ func FuzzManifest(fuzz *testing.F) {
 		f.commit()
 	}
 	r := f.last.root
-	fuzz.Add(f.device.data[r.Manifest.Offset+8 : r.Manifest.Offset+r.Manifest.Size-checksumSize])
-	fuzz.Fuzz(func(t *testing.T, body []byte) {
+	fuzz.Add(f.device.data[r.Manifest.Offset+8:r.Manifest.Offset+r.Manifest.Size-checksumSize], false)
+	short := f.file.appendManifest(nil, 0, true)
+	fuzz.Add(short[8:len(short)-checksumSize], true)
+	fuzz.Fuzz(func(t *testing.T, body []byte, isShort bool) {
 		manifest := append(order.AppendUint64(nil, r.Manifest.Stamp), body...)
 		manifest = order.AppendUint32(manifest, checksum(manifest))
 		device, r := deviceWith(f.device.data), r
+		if isShort {
+			r.Base = r.Manifest
+		}
 		r.Manifest.Offset, r.Manifest.Size = int64(len(device.data)), int64(len(manifest))
 		device.data = append(device.data, padded(manifest)...)
 		copy(device.data, bytes.Repeat(r.encode(), rootCopies))
