@@ -68,3 +68,16 @@ A flush also owes the cleaner for the pages that it replaces, and not only for i
 
 Five minutes of history at 250,000 machines make a file of 28 GB, which did not fit beside other work. With 150 s, the file had 14 GB, and one compaction removed 6.7 million revisions.
 The engine ran at 44,500 writes a second for 90 s, from 20 s before that, on a model of a volume of 200 MB/s. The slowest 1% of its batches were 28 ms late, and the last 79 ms. The cleaner copied 9 B a write, since most extents died whole.
+
+## A file of twice the memory
+
+An earlier study evicted the file in turn, and found 0.33 reads of the disk for each write whose previous value is read. Here a temporary build counted the misses of a cache that evicts by use, and holds half of the live bytes.
+It ran `BenchmarkFleet -previous` at an eighth of the size, flat out, in three phases of a million writes.
+
+| For a write | Small reads | Bytes read by the sweep and the cleaner |
+|---|---|---|
+| Encrypted values | 0.20, 0.21, 0.22 | 1,065; 1,111; 1,605 |
+| Real values | 0.18, 0.18, 0.21 | 935; 34; 126 |
+
+That is 9,000 reads a second at 250,000 machines, three times what a default cloud volume gives. Nothing was changed for it. Two writes in five go to objects, about half of which were last written too long ago to be cached,
+and no layout spares that read. So the file should still fit in memory. The latency of such a replica was not measured.
