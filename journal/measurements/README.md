@@ -24,3 +24,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [refused-writes-and-cancelled-watches](refused-writes-and-cancelled-watches.md) | What the refusals and cancellations in the runs of failures were | current |
 | [handshakes-on-three-cores](handshakes-on-three-cores.md) | Why handshakes use one core of three | current |
 | [fleets-under-real-conditions](fleets-under-real-conditions.md) | The fleets under real conditions: every run | current |
+| [the-direct-fleet](the-direct-fleet.md) | The direct fleet, under real conditions | current |

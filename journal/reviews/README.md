@@ -43,3 +43,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [leads-about-clients](leads-about-clients.md) | Ten leads about clients and proxies, run by a model on real processes | current |
 | [breaking-version-6-leases-and-streams](breaking-version-6-leases-and-streams.md) | Trying to break cluster version 6: upgrades, leases, streams and revert | current |
 | [breaking-the-five-rules](breaking-the-five-rules.md) | Breaking the five rules on rollbacks and forks | current |
+| [breaking-request-ids-and-identities](breaking-request-ids-and-identities.md) | Trying to break request IDs, the client and identities | current |

@@ -10,3 +10,5 @@ The gRPC server, the gateway, authentication and matching etcd.
 | [auth-tokens](auth-tokens.md) | Tokens as replicated sessions, their clock, and permissions that need nothing rebuilt after a swap | current |
 | [matching-etcd](matching-etcd.md) | Which of etcd's oddities are copied, and which are not | current |
 | [one-door](one-door.md) | One row for each method | current |
+| [outside-names](outside-names.md) | Names from URIs and JWTs, and one role for a fleet | current |
+| [own-client](own-client.md) | A client and a proxy of our own | current |

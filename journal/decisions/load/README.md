@@ -13,3 +13,7 @@ Overload, memory, fairness and Go's runtime.
 | [reads-first](reads-first.md) | Why reads waited in Go's run queue on a short processor, and how other work gives way | replaced in part |
 | [tuning-the-runtime](tuning-the-runtime.md) | One poller, quiet system calls, the collector's pace and the number of processors | current |
 | [containing-a-client](containing-a-client.md) | Denied writes out of the log, telling a flood from a load, quotas, rates and `top` | current |
+| [a-fleet-that-reconnects](a-fleet-that-reconnects.md) | Letting in a fleet that reconnects | current |
+| [a-load-is-no-flood](a-load-is-no-flood.md) | A load is no flood | current |
+| [dear-heaps](dear-heaps.md) | Collecting a heap of 18,000 connections | current |
+| [pacing-by-busy-processors](pacing-by-busy-processors.md) | Pacing by how busy the processors are | current |

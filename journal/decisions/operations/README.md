@@ -20,3 +20,6 @@ Settings, upgrades, backups, migration and the manual.
 | [rights-before-the-cut](rights-before-the-cut.md) | Rights that are revoked on etcd before the cut | current |
 | [serve-from-version-5](serve-from-version-5.md) | Serve only from cluster version 5 | current |
 | [unchanged-since](unchanged-since.md) | A condition that sees deletions | current |
+| [history](history.md) | Who changed what: replay the archive, and read the state | current |
+| [ranking-by-time](ranking-by-time.md) | Ranking clients by the time of their ranges | current |
+| [shipping](shipping.md) | Backups off the machine: a process of its own, age, and names as the only state | current |

@@ -11,3 +11,4 @@ Read rounds, forwarded reads and what a read costs.
 | [small-lists](small-lists.md) | Lists that wait without a goroutine and share calls to a peer, and asking a second peer beside a halting one | current |
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator | current |
 | [late-reads-after-a-return](late-reads-after-a-return.md) | Why every replica's reads were late in the second after a return, and why missed events now go before the file | current |
+| [polls-beside-raft](polls-beside-raft.md) | Polls that share nothing slow with writes | current |

@@ -19,3 +19,8 @@ The storage file, the raft log and the disk that they share.
 | [sharing-the-disk](sharing-the-disk.md) | What syncs wait for in a swap; packed frames, and large writes that keep the queue short | current |
 | [bytes-for-a-write](bytes-for-a-write.md) | What bounds 60,000 writes a second through a swap, and peak puts; a wider window for catching up | current |
 | [history-and-quota](history-and-quota.md) | Giving up the oldest history by the file's growth | current |
+| [a-volume-for-each-replica](a-volume-for-each-replica.md) | A volume for each replica, and a log that gives way | current |
+| [brief-records](brief-records.md) | A heap for brief records, and room for garbage | current |
+| [stacked-buffers](stacked-buffers.md) | Stacks of buffers, and short manifests | current |
+| [what-the-mark-costs](what-the-mark-costs.md) | What the mark's sync costs, and what else the log does | current |
+| [writing-a-value-once](writing-a-value-once.md) | Writing a large value once | current |

@@ -11,3 +11,6 @@ Delivering events to many watchers, also at a lagging replica.
 | [gathering-late-watchers](gathering-late-watchers.md) | Why a return sometimes took 4 s: the order of passes, a pacer, compressed excerpts, and previews beside a hot key | current |
 | [watchers-at-scale](watchers-at-scale.md) | Cohorts, shared chunks of events, and a peer that streams events and checks rights | current |
 | [watches-and-rights](watches-and-rights.md) | Ending a watch so that its client notices, and a user and a role for each of 40,000 machines | current |
+| [cost-of-events](cost-of-events.md) | The cost of sending events, and two things not built | current |
+| [idle-progress](idle-progress.md) | Progress for idle watchers | current |
+| [sharing-the-link](sharing-the-link.md) | Sharing the link between events and replies | current |

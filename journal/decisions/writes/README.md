@@ -16,3 +16,7 @@ The way from a client's write to the applier, and large commands.
 | [fate-of-a-write](fate-of-a-write.md) | Stamps, markers and plain results: what became of a write whose reply was lost | replaced in part |
 | [the-write-path](the-write-path.md) | Writes with no goroutine, a window that follows the applier, and fewer refusals | current |
 | [replies-from-history](replies-from-history.md) | Any replica can give a lost reply, from a recipe and its history | current |
+| [differences](differences.md) | Sending and storing a rewrite as a difference | current |
+| [drafts](drafts.md) | Drafting writes while they wait to be committed | current |
+| [light-load](light-load.md) | A write at a light load | current |
+| [request-ids](request-ids.md) | Writes that are safe to repeat | current |
