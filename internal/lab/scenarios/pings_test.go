@@ -34,7 +34,13 @@ func TestGoClientsWithPingsKeepTheirLeasesAndWatchesWhenAReplicaGoesDark(t *test
 			Endpoints: c.Endpoints(), PermitWithoutStream: true,
 			DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
 		})
-		session, err := concurrency.NewSession(client, concurrency.WithTTL(ttl))
+		// Until its first renewal is answered, Go's client gives a lease up after 5 s, whatever its TTL and its pings.
+		lease, err := client.Grant(ctx, ttl)
+		check(err)
+		renewals, err := client.KeepAlive(ctx, lease.ID)
+		check(err)
+		<-renewals
+		session, err := concurrency.NewSession(client, concurrency.WithLease(lease.ID))
 		check(err)
 		watch := client.Watch(clientv3.WithRequireLeader(ctx), "config", clientv3.WithCreatedNotify())
 		<-watch

@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -100,6 +101,7 @@ func TestHistoryGoesOldestFirstAndOnlyAsNeeded(t *testing.T) {
 	const perQuota = smallQuota / (64 << 10)
 	write := func(count int) {
 		for range count {
+			rand.Read(value) // a value that repeats is stored as a difference, and takes no room
 			s.must(s.patientPut(n, "key", value))
 		}
 		// The quota goes by the file, which gets the writes within a second.
