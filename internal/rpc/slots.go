@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // leastForRests is how many slots it takes for the last one to rest. A small replica lets clients in slowly as it is.
@@ -43,6 +44,18 @@ func newHandshakeSlots(hurtsReads func(since time.Time) bool) *handshakeSlots {
 		h.free = append(h.free, &cores.Turn{Rank: cores.Upkeep})
 	}
 	return h
+}
+
+// readsWaitForProcessors reports whether they have since then. With processors to spare,
+// they have waited for something else, such as a disk, and fewer handshakes would not help.
+func (s *Server) readsWaitForProcessors(since time.Time) bool {
+	switch {
+	case !cores.Tight():
+		return false
+	case memory.Swapping():
+		return s.opts.Throttle.PeerDelayedSince(since)
+	}
+	return s.opts.Throttle.DelayedSince(since)
 }
 
 // take waits for a slot. Each has one cores.Turn, so the handshakes that pass

@@ -51,11 +51,11 @@ const (
 )
 
 // paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
-func paceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context, voterAway func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	p := &pacer{last: time.Now(), givenLimit: memory.Limit()}
+	p := &pacer{last: time.Now(), givenLimit: memory.Limit(), voterAway: voterAway}
 	defer p.set(heapPlan{})
 	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap))
 	for p.awaitCollection(ctx) {
@@ -76,6 +76,7 @@ func nextCollection() <-chan struct{} {
 }
 
 type pacer struct {
+	voterAway  func() bool
 	givenLimit int64
 	plan       heapPlan // that is in force
 	last       time.Time
@@ -119,17 +120,42 @@ func (p heapPlan) percent() int {
 	return max(int(100*p.wholeRoom()/max(p.live, leastHeap))/step*step, usualPercent)
 }
 
-// A trigger decides when a dear heap is collected. It puts that off for as long as the first reserve lasts,
-// while a fleet connects, since that makes much garbage just when no processor is free. It also hesitates, for
-// a time that is drawn for each collection. Replicas would otherwise all collect at once, as they have the same load.
+// An outlook is what a replica has ahead of it.
+type outlook int
+
+const (
+	calm outlook = iota
+	// A voter that is away will return, and a fleet may then connect.
+	awaitingReturn
+	// A fleet that connects makes much garbage, just when no processor is free to collect it.
+	rushing
+)
+
+func (p *pacer) outlook() outlook {
+	switch {
+	case cores.Rushing():
+		return rushing
+	case p.voterAway():
+		return awaitingReturn
+	}
+	return calm
+}
+
+// A trigger decides when a dear heap is collected. It does so early before a return, and puts it off during
+// a rush for as long as the first reserve lasts. It also hesitates, for a time that is drawn for each
+// collection. Replicas would otherwise all collect at once, as they have the same load.
 type trigger struct {
 	plan       heapPlan
 	hesitation time.Duration
 	unwanted   time.Time // the last time that no collection was wanted
 }
 
-func (t *trigger) due(grown float64, rushing bool, now time.Time) bool {
-	if grown < t.plan.room || rushing {
+func (t *trigger) due(grown float64, ahead outlook, now time.Time) bool {
+	room := t.plan.room
+	if ahead == awaitingReturn {
+		room = max(room/3, t.plan.live)
+	}
+	if grown < room || ahead == rushing {
 		t.unwanted = now
 	}
 	return grown >= t.plan.room+t.plan.reserve || now.Sub(t.unwanted) > t.hesitation
@@ -147,7 +173,7 @@ func (p *pacer) awaitCollection(ctx context.Context) bool {
 		select {
 		case now := <-look:
 			grown := readMetrics(allocatedMetric)[0] - p.allocated
-			if start.due(float64(grown), cores.Rushing(), now) {
+			if start.due(float64(grown), p.outlook(), now) {
 				runtime.GC()
 				return true
 			}

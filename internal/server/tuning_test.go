@@ -98,14 +98,16 @@ func TestADearHeapIsCollectedWellBeforeItsGoalAndLaterInARush(t *testing.T) {
 	now := time.Now()
 	start := trigger{plan: plan, hesitation: 1500 * time.Millisecond, unwanted: now}
 	for second, c := range []struct {
-		grown        float64
-		rushing, due bool
+		grown float64
+		ahead outlook
+		due   bool
 	}{
-		{1300 * mb, false, false}, {1300 * mb, false, false}, {1400 * mb, false, false}, {1400 * mb, false, true},
-		{1700 * mb, true, false}, {1700 * mb, false, false}, {1700 * mb, false, true}, {1760 * mb, true, true},
+		{400 * mb, awaitingReturn, false}, {500 * mb, awaitingReturn, false}, {500 * mb, awaitingReturn, true},
+		{1300 * mb, calm, false}, {1300 * mb, calm, false}, {1400 * mb, calm, false}, {1400 * mb, calm, true},
+		{1700 * mb, rushing, false}, {1700 * mb, calm, false}, {1700 * mb, calm, true}, {1760 * mb, rushing, true},
 	} {
 		now = now.Add(time.Second)
-		if start.due(c.grown, c.rushing, now) != c.due {
+		if start.due(c.grown, c.ahead, now) != c.due {
 			t.Errorf("second %d: %+v is wrong for %+v", second, c, plan)
 		}
 	}
@@ -113,7 +115,7 @@ func TestADearHeapIsCollectedWellBeforeItsGoalAndLaterInARush(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	p := pacer{plan: heapPlan{room: 1, reserve: 1}}
+	p := pacer{plan: heapPlan{room: 1, reserve: 1}, voterAway: func() bool { return false }}
 	if !p.awaitCollection(ctx) {
 		t.Error("the pacer started no collection")
 	}

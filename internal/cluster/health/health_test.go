@@ -428,3 +428,16 @@ func TestTheVotersAreColdUntilAFitOneIsWarm(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterWithNoReportIsMissed(t *testing.T) {
+	play(t, 3, func(w *world) {
+		first := w.members[0]
+		if first.MissesVoter() {
+			w.t.Error("a voter is missed while all report")
+		}
+		first.Forget(w.members[1].id)
+		if !first.MissesVoter() {
+			w.t.Error("a voter with no report is not missed")
+		}
+	})
+}

@@ -97,6 +97,15 @@ func (p *record) follows() bool { return p.Following && p.Applied >= p.floor }
 
 func (p *record) fit() bool { return p.Fit && p.follows() }
 
+// MissesVoter reports whether this is a member that has no recent report from some other voter.
+func (j *Judge) MissesVoter() bool {
+	s := j.fresh().situation
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	silent := func(id uint64) bool { return id != s.Self && j.find(id).heard.IsZero() }
+	return s.Self != 0 && slices.ContainsFunc(s.Voters, silent)
+}
+
 // Follows reports whether another member has caught up, however slow its disk is.
 func (j *Judge) Follows(id uint64) bool {
 	j.mu.Lock()

@@ -10,7 +10,7 @@ const (
 	// givingWayTime bounds what a catch-up loses to more urgent work.
 	givingWayTime = 2 * time.Second
 	// givingWayToFleet is the same for a fleet that reconnects, which takes longer.
-	givingWayToFleet = 4 * time.Second
+	givingWayToFleet = 8 * time.Second
 	// givingWayPause follows each frame meanwhile. The transfer does not stop, so neither end takes the other for silent.
 	givingWayPause = 10 * time.Millisecond
 )

@@ -46,7 +46,8 @@ type Throttle struct {
 	released  time.Time         // when that was
 	lastRead  time.Time
 	strained  time.Time
-	delayed   time.Time
+	// These are for DelayedSince and PeerDelayedSince.
+	delayed, peerDelayed time.Time
 }
 
 // Note takes how long reads have just waited in one place.
@@ -65,6 +66,9 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 		t.strained = now
 		if delay > noticedDelay {
 			t.delayed = now
+		}
+		if delay > 2*noticedDelay || delay > noticedDelay && q == InSockets {
+			t.peerDelayed = now
 		}
 	}
 	switch since := &t.slowSince[q]; {
@@ -102,6 +106,14 @@ func (t *Throttle) DelayedSince(then time.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.delayed.After(then)
+}
+
+// PeerDelayedSince is DelayedSince for a replica whose reads a peer answers.
+// After their index they wait there too, so they may take twice as long.
+func (t *Throttle) PeerDelayedSince(then time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.peerDelayed.After(then)
 }
 
 // NoteHeld takes how long a client has been left without a connection on purpose, until now.

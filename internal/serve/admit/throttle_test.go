@@ -130,3 +130,27 @@ func TestTheLimitDoesNotGrowDuringALongLap(t *testing.T) {
 	th.BeginWrite(now.Add(4 * time.Second))
 	storetest.Equal(t, "the limit after a calm", th.limit, 0)
 }
+
+func TestReadsThatAPeerAnswersMayWaitLongerAfterTheirIndex(t *testing.T) {
+	before := time.Now()
+	now := before.Add(time.Second)
+	for _, c := range []struct {
+		place       Place
+		delay       time.Duration
+		here, there bool
+	}{
+		{AfterIndex, noticedDelay, false, false}, {AfterIndex, 2 * noticedDelay, true, false},
+		{AfterIndex, 3 * noticedDelay, true, true}, {InSockets, 2 * noticedDelay, true, true},
+		{OnLinks, 3 * noticedDelay, false, false},
+	} {
+		var throttle Throttle
+		throttle.Note(AfterIndex, 0, now) // there are reads
+		throttle.Note(c.place, c.delay, now)
+		if throttle.DelayedSince(before) != c.here || throttle.PeerDelayedSince(before) != c.there {
+			t.Errorf("%+v is judged wrongly", c)
+		}
+		if throttle.DelayedSince(now) {
+			t.Errorf("%+v still counts afterwards", c)
+		}
+	}
+}
