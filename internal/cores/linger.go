@@ -81,7 +81,7 @@ func (m *rateMeter) current(verdict *atomic.Int64, now time.Time) time.Duration 
 
 func (m *rateMeter) pace(now time.Time) time.Duration {
 	pace := m.linger(now)
-	if int64(now.Sub(epoch)) < m.rushEnds.Load() {
+	if m.rushing(now) {
 		pace *= rushFactor
 	}
 	return max(pace, m.widePace(now))

@@ -28,7 +28,7 @@ func NoteSwap() {
 // Swapping reports whether a snapshot file has lately been on its way.
 func Swapping() bool {
 	last := lastSwapped.Load()
-	return last != nil && time.Since(*last) < swapAftermath
+	return last != nil && time.Since(*last).Abs() < swapAftermath // a simulated clock can be years behind
 }
 
 // SwapsBegun receives when Swapping becomes true. Only one goroutine may use it.
