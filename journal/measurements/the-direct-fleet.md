@@ -1,3 +1,23 @@
 # The direct fleet, under real conditions
 
 **Status:** current.
+
+`swapline bench --scene direct` through a swap, with encrypted values and five voters. Each row is one run on 32 virtual AMD EPYC cores. No answer was wrong, and no lease was lost.
+Two figures are the steady one and the one from the return on. The crowd is planned to take 3 s, and "thinned by" is how late the load generator dialled its last client.
+
+[Letting in a fleet](../decisions/load/a-fleet-that-reconnects.md) and [collecting its heap](../decisions/load/dear-heaps.md) have the changes. These builds also have those to pacing, applying and events.
+
+| Build | Machine | Machines | Cores: replicas, load | Read p99, ms | Late reads after the return | New connection p99 | Thinned by | Busy cores | Memory, GB | Held |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 286cadd5 | Shared | 250,000 | 24, 8 | 94; 250 | 18% | 242 ms | 11 s | 17.3; 18.4 | 1.3; 1.3 | No |
+| Near 9017a4cd | Shared | 250,000 | 24, 8 | 18; 24 | 0.06% | 104 ms | 1.1 s | 11.9; 15.0 | 2.9; 3.0 | **Yes** |
+| b7313340 | Quiet | 250,000 | 24, 8 | 19; 57 | 1.5% | 3.3 s | 4.3 s | 13.6; 16.1 | 2.7; 3.0 | No |
+| 3b49c592 | Quiet | 250,000 | 24, 8 | 21; 57 | 1.5% | 3.4 s | 4.5 s | 13.9; 16.0 | 2.6; 3.1 | No, nor for broadcasts |
+| b7313340 | Quiet | 350,000 | 24, 8 | 39; 94 | 6% | 1.4 s | 18 s | 16.7; 18.3 | 3.0; 3.6 | No |
+| 3b49c592 | Quiet | 350,000 | 24, 8 | 43; 270 | 18% | Some timed out | 12 s | 17.0; 18.4 | 3.0; 3.9 | No |
+| b7313340 | Quiet | 250,000 | 20, 12 | 26; 184 | 8% | 9,193 timed out | | 13.5; 15.6 | 2.6; 3.2 | No |
+| 3b49c592 | Quiet | 250,000 | 20, 12 | 24; 65 | 2.4% | 3,089 timed out | | 13.3; 15.4 | 2.7; 3.4 | No |
+
+The quiet machine took 15% more CPU for a request, which is the room that the shared one had left in the crowd.
+At 250,000 on 24 cores, under 1% of its reads were late in each of the first three seconds. The late ones came 3 to 7 s after the return.
+By then the collections that had been put off could wait no longer, and the transfer stopped giving way. That is inferred from the times and from the memory's growth.
