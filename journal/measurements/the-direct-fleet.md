@@ -21,3 +21,22 @@ Two figures are the steady one and the one from the return on. The crowd is plan
 The quiet machine took 15% more CPU for a request, which is the room that the shared one had left in the crowd.
 At 250,000 on 24 cores, under 1% of its reads were late in each of the first three seconds. The late ones came 3 to 7 s after the return.
 By then the collections that had been put off could wait no longer, and the transfer stopped giving way. That is inferred from the times and from the memory's growth.
+
+## Collecting before the return
+
+The next build collects early while a voter is away, keeps the transfer back for up to 8 s, and lets the returning replica's reads take longer before it slows its handshakes.
+It ran in turn with 229ad0ce, at 250,000 machines on 24 and 8 cores, each pair with one seed. The host took cores from the first four runs.
+
+| Build | Cores that the host kept waiting | Read p99, ms | Late reads after the return | New connections | Thinned by | Memory, GB | Held |
+|---|---|---|---|---|---|---|---|
+| Before | 5.0 | 225; 221 | 19% | 6,275 timed out | 5.1 s | 2.5; 3.3 | No |
+| After | 3.2 | 31; 213 | 21% | 133 timed out | 7.3 s | 2.5; 3.1 | No |
+| Before | 3.5 | 180; 172 | 18% | 10,196 timed out | 4.3 s | 2.8; 3.5 | No |
+| After | 1.6 | 22; 70 | 3.3% | Within 3.2 s | 4.0 s | 2.9; 3.1 | No |
+| Before | Next to none | 19; 52 | 1.2% | 988 timed out | 4.5 s | 2.6; 3.3 | No |
+| **After** | Next to none | 20; 34 | 0.05% | **Within 136 ms** | 4.2 s | 2.6; 3.1 | **Yes** |
+
+So 250,000 is held in the one undisturbed run of this build, and **not in three of three.** A host that takes two cores is enough to miss it, since the crowd leaves about that many.
+In that run the load generator made the crowd in 7 s, so the replicas met about 4,000 reconnections a second, and not 10,000. The three changes were not timed apart.
+
+Not run with these builds: the other three faults, and the `crowd` scene.

@@ -25,7 +25,7 @@ I had expected far worse. Processors that mark for want of work steal no gorouti
 But the runtime's trace showed a wait for a processor of 4 to 15 ms at p99, against 1 ms otherwise. And no goroutine had to help with marking. **So a collection with room to spare makes hardly a read late.**
 
 The next build had five times the room, and left the start to Go. In its two collections **the bystander waited 251 and 709 ms.**
-Go starts when it thinks that just enough room is left, which can be a twentieth: 73 MB there. A flush allocates about that much at once. Past the goal, every goroutine that allocates must mark, or wait for the end.
+Go starts when it thinks that just enough room is left, which can be a twentieth: 73 MB there. Allocation comes in bursts of about that size, probably from flushes. Past the goal, every goroutine that allocates must mark, or wait for the end.
 That reading is from the runtime's source, and from the difference between the two runs. No trace of such a collection was taken.
 
 ## Chosen
@@ -36,10 +36,11 @@ That reading is from the runtime's source, and from the difference between the t
 | That room is whole with 8 GiB of memory, and nothing with 1 GiB | The page cache needs the memory more |
 | The pacer starts the collection itself, with two reserves left, each a fifth of the heap | No goroutine helps with marking |
 | It uses up the first reserve rather than collect while a fleet connects | A reconnection makes about 100 KB of garbage, when no processor is free |
+| While a voter is away, it collects at a third of the room | A fleet that took 7 s to connect outlasted the reserve. The collections that followed, on full cores, were probably [the late reads](../../measurements/the-direct-fleet.md) |
 | It hesitates for up to 3 s, drawn anew each time | Replicas with one load all collected within the same second or two, and most of all after a fleet had connected |
 | The runtime keeps four processors spare, so a replica with two busy cores has 12 | With six, the collector's share and a flush leave requests next to none |
 
-With the first four rules and the last, the steady read p99 was 31 ms on 20 cores. Through the swap that followed, collections were 11 to 15 s apart. The rules were not timed apart, but for the third.
+Without the two rules before the last, the steady read p99 was 31 ms on 20 cores. Through the swap that followed, collections were 11 to 15 s apart. The rules were not timed apart, but for the third.
 
 **Cost.** A replica of that fleet takes 2.5 to 3 GB where it took 1.3. `GOGC=100` gives that back.
 
