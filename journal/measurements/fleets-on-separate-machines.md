@@ -61,7 +61,7 @@ More machines would not have answered anything more: the voters were under 3 cor
 ## Again, with the late events mended
 
 The first runs left the first question open, since no size was held.
-So eight fresh machines ran 6bd1d81e. [Scaling](../../docs/scaling.md#five-voters) has the figures. Every history passed, and still no size was held.
+So eight fresh machines ran 6bd1d81e. Every history passed, and still no size was held.
 
 - **Kubernetes, 250,000.** One voter sent its observer 54 MB/s of the 105 that it was owed, before any fault. The hosts of that voter and of a load machine kept 2.2 and 2.9 cores waiting.
 - **Kubernetes, 100,000.** Only the returning replica's events were late. It owed one stream about 340 MB, and sent 116 MB/s. Whether the tunnel, the window or the borrowing sets that rate is not known.

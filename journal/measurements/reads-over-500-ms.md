@@ -9,7 +9,7 @@
 | Separate machines, and one voter loses half of its processor time to its host | [4.6 s](../reviews/promise-check.md) |
 | One core of a busy machine, with 8,000 connections and 20,000 such readers (`.ci/overload crowd`) | About 0.75 s, and half of the reads are refused |
 | A replica with a third of a core restarts under 1,667 clients | Within the limit if the clients have a second endpoint. Otherwise up to 1 s, in one start of three |
-| One-core read replicas, under readers that never pause or [a fleet that leaves no room](../../docs/scaling.md#one-core-read-replicas) | Over the limit |
+| One-core read replicas, under readers that never pause or [a fleet that leaves no room](fleets-on-separate-machines.md#small-read-replicas) | Over the limit |
 
 A one-core read replica catches up slowly after a start. One slow machine missed it after two of five power cuts, with reads of up to 0.65 s in the first 7 s. [Other machines](../decisions/failover/the-first-seconds.md#one-slow-core-after-a-power-cut) missed it only when most of their core was taken away.
 

@@ -25,7 +25,7 @@ func (s *stage) switchesOfTheRestore(page string) []string {
 }
 
 func TestACopyThatTheManualServesKeepsItsLeasedKeys(t *testing.T) {
-	for _, page := range []string{"going-back.md", "runbooks/kept-files.md"} {
+	for _, page := range []string{"backup.md", "runbooks/kept-files.md"} {
 		t.Run(page, func(t *testing.T) {
 			const lease, ttl = 7, 3
 			s := start(t, 1)

@@ -1,6 +1,6 @@
 package archive
 
-// This file has the format of a file of changes, which docs/operate/archive.md describes.
+// This file has the format of a file of changes, which docs/reference/archive-format.md describes.
 
 import (
 	"bytes"

@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-Hourly backups at 6,000 writes a second can lose 21 million writes. [docs/operate/archive.md](../../../docs/operate/archive.md) has the result.
+Hourly backups at 6,000 writes a second can lose 21 million writes. [docs/operate/archive.md](../../../docs/operate/backup.md#continuous-backup) has the result.
 The sections up to "Measured" describe the first version, in b32ac4e.
 
 ## Choices

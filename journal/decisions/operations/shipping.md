@@ -3,7 +3,7 @@
 **Status:** current.
 
 An archive on the read replica's own disk goes with that machine, and the manual's answer was `rsync` in plain text.
-[docs/operate/archive.md](../../../docs/operate/archive.md#shipping-it-off-the-machine) has the result.
+[docs/operate/archive.md](../../../docs/operate/backup.md#shipping-it-off-the-machine) has the result.
 
 ## Choices
 
