@@ -56,7 +56,7 @@ The files are freshly loaded, so the steady figures have little cleaning in them
 
 ## The three fleets
 
-Whether 250,000 machines are [held through a swap](../../docs/internals/benchmarking.md#held), without TLS. Three runs of 8898affd took turns with the third release, which failed the steady gates in all nine of its own.
+Whether 250,000 machines are [held through a swap](../../internal/lab/bench/README.md#held), without TLS. Three runs of 8898affd took turns with the third release, which failed the steady gates in all nine of its own.
 The machine was virtual, and each run that failed had its host keep processors waiting. The load had processors 0-7 here, and the replicas 8-31.
 The direct fleet's clients reconnect only as fast as the load generator has time for.
 

@@ -4,7 +4,7 @@
 
 The main load exercises one-key reads and puts. A store can win there and still be ten times slower at something that
 an operator needs once a day. `swapline bench wide` times sixteen such things, each on a fresh cluster with checked
-answers. [docs/internals/benchmarking.md](../../docs/internals/benchmarking.md) defines them. The rival is etcd 3.7.4.
+answers. [docs/internals/benchmarking.md](../../internal/lab/bench/README.md) defines them. The rival is etcd 3.7.4.
 
 ## Keys, history and upkeep
 

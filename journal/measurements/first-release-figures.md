@@ -7,7 +7,7 @@ This was the manual's page on performance at 16c61bb, with the bbolt engine. [Pe
 Swapline carries the full Tidewater load through a swap with every gate passed: on one machine with a 1.6 GB file and with
 8 GB, and on five separate machines with about 2 GB. etcd 3.7.4 fails the gates at a quarter of those rates. **With 8 GB and five
 replicas on one disk, writes stall for up to 1.5 s during a swap,** and sometimes without one.
-[Benchmarking](../../docs/internals/benchmarking.md) defines the load, the gates and late-read seconds.
+[Benchmarking](../../internal/lab/bench/README.md) defines the load, the gates and late-read seconds.
 
 ## Hardware and commands
 
@@ -170,7 +170,7 @@ without TLS: [the journal](../decisions/storage/pins-and-cold-files.md#cold-file
 ## Five separate machines
 
 Five 8-core virtual machines, with the load on 16 others of four cores: see
-[benchmarking](../../docs/internals/benchmarking.md#a-running-cluster-and-several-machines) for the commands. They are joined by user-space tunnels,
+[benchmarking](../../internal/lab/bench/README.md#a-running-cluster-and-several-machines) for the commands. They are joined by user-space tunnels,
 one thread on each machine, over which a serializable read alone takes 6 ms. Processors differ by up to a factor of two, and
 one voter often lost about a core to its host. A follower was paused for 10 s. The file had 680,000 keys and reached 1.7-2.2 GB.
 

@@ -3,7 +3,7 @@
 **Status:** current as a record. All runs were model-run, on four cores of a busy machine.
 
 The simulator had each feature in only some seeds, one set of settings for all replicas, and no transaction of over four operations. It compared no backup with the history.
-[`-faults together`](../../docs/internals/simulator.md#features-together) and [`torture --together`](../../docs/internals/torture.md#features-together) add those. Only the simulator has regions.
+[`-faults together`](../../internal/lab/sim/README.md#features-together) and [`torture --together`](../../internal/lab/torture/README.md#features-together) add those. Only the simulator has regions.
 
 ## Fresh runs
 

@@ -50,7 +50,8 @@ func anchors(page string) map[string]bool {
 
 func TestEveryRelativeLinkResolves(t *testing.T) {
 	t.Parallel()
-	for _, page := range append(filesUnder(t, ".md", "docs", "examples", "journal"), "README.md", "CHANGELOG.md") {
+	pages := filesUnder(t, ".md", "docs", "examples", "internal", "journal")
+	for _, page := range append(pages, "README.md", "CHANGELOG.md") {
 		prose := codeSpan.ReplaceAllString(codeBlock.ReplaceAllString(read(t, page), ""), "")
 		for _, match := range link.FindAllStringSubmatch(prose, -1) {
 			file, anchor, _ := strings.Cut(match[1], "#")

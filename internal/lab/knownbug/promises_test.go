@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	indexPage  = "docs/reference/promise-tests.md"
+	indexPage  = "internal/lab/promise-tests.md"
 	regenerate = "go test ./internal/lab/knownbug -update"
 	indexTable = "| Promise | Held by |\n|---|---|\n"
 )

@@ -4,7 +4,7 @@
 
 The headline figures come from `swapline bench`, so a flaw in it is a flaw in every claim. It had to offer the
 Tidewater load from one machine that also runs the five replicas, treat etcd and Swapline alike, and check answers
-at that rate. [docs/internals/benchmarking.md](../../../docs/internals/benchmarking.md) says what it does; this says why.
+at that rate. [docs/internals/benchmarking.md](../../../internal/lab/bench/README.md) says what it does; this says why.
 
 ## The client
 

@@ -4,7 +4,7 @@
 
 The [three fleets](three-fleets.md) held 250,000 machines in plain text, on a fresh file and over loopback. Nobody runs a fleet that way.
 With TLS and users alone, a separate generator found 125,000, 160,000 and under 31,000. Work on speed would have been steered by a benchmark that hid its largest costs.
-[Benchmarking](../../../docs/internals/benchmarking.md#real-conditions) lists the conditions, and [the runs](../../measurements/fleets-under-real-conditions.md) have the figures.
+[Benchmarking](../../../internal/lab/bench/README.md#real-conditions) lists the conditions, and [the runs](../../measurements/fleets-under-real-conditions.md) have the figures.
 
 ## Links and distance
 

@@ -7,7 +7,7 @@
 Most of the bugs that lost data were in joining, identity and rollbacks. Torture's real processes get through a minute of faults in a minute, on several cores.
 They cannot stop at a chosen instant, move to another address or be restored. One reverted disk could lose an acknowledged write in three releases, and torture never showed it.
 
-The unreleased commit b32ac4e had a simulator. It was ported and extended, and [the manual](../../../docs/internals/simulator.md) describes the result. That commit's version of this entry has its own findings and figures.
+The unreleased commit b32ac4e had a simulator. It was ported and extended, and [the manual](../../../internal/lab/sim/README.md) describes the result. That commit's version of this entry has its own findings and figures.
 All figures here are from four cores of a shared machine.
 
 ## Decisions

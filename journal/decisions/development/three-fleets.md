@@ -4,7 +4,7 @@
 
 The next target is 250,000 machines through a swap, in each of three fleets. The benchmark could play none of them. A machine was one connection, one lease and one watch,
 the lean client never grew its windows, and at six times the Tidewater rates the generator fell seconds behind.
-[Benchmarking](../../../docs/internals/benchmarking.md#the-three-fleets) defines the fleets, and [performance](../../../docs/performance.md#the-three-fleets) has the results.
+[Benchmarking](../../../internal/lab/bench/README.md#the-three-fleets) defines the fleets, and [performance](../../../docs/performance.md#the-three-fleets) has the results.
 
 ## One engine
 

@@ -3,7 +3,7 @@
 **Status:** current.
 
 **Problem.** Known fates, zones, priorities, draining and balance had each been tested alone, at a light load. Nothing played them under a fleet, or held them to the promised times.
-[Benchmarking](../../../docs/internals/benchmarking.md#failures) and [the simulator](../../../docs/internals/simulator.md#failures) now do.
+[Benchmarking](../../../internal/lab/bench/README.md#failures) and [the simulator](../../../internal/lab/sim/README.md#failures) now do.
 
 ## How the failures are played
 

@@ -13,7 +13,7 @@ Known issues filled most of the README, and over 400 test names hid the promises
 | Question | Choice | What lost, and why |
 |---|---|---|
 | Where do recoveries go? | One [runbook](../../../docs/operate/runbooks/README.md) each, found by the message that the operator sees | Sections of one page. A reader had to know the cause to find the section |
-| Where do test names go? | A comment at each test names its promises, and [an index](../../../docs/reference/promise-tests.md) is generated | A list kept by hand. Whoever edits a test does not see there that it holds a promise |
+| Where do test names go? | A comment at each test names its promises, and [an index](../../../internal/lab/promise-tests.md) is generated | A list kept by hand. Whoever edits a test does not see there that it holds a promise |
 | Does the index give packages? | No, only names | With paths, every move of a test would make the index stale |
 | The logs say "found" and "founder" | The manual says "bootstrap", and the [glossary](../../../docs/glossary.md) gives both | Renaming the messages, which operators' scripts and the tests match |
 | Releases | Named by commit or cluster version | "The third release" means nothing to a new reader |
