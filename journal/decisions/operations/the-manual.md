@@ -1,6 +1,6 @@
 # A manual for a newcomer
 
-**Status:** current.
+**Status:** current. [A shorter manual](../development/shorter-manual.md) has since cut the pages, and numbers the releases.
 
 ## The problem
 
