@@ -25,14 +25,6 @@ const crowd = 8
 // With one, a request would wait for a whole trip here, and again at the next stop.
 const passingDepth = 2
 
-// While under sparseRate items come in a second, a batch that waited would find little company. Then
-// sparseDepth batches may leave without a wait, if Spacing allows. The rate is measured over ratePeriod.
-const (
-	sparseRate  = 2500
-	sparseDepth = 4
-	ratePeriod  = 50 * time.Millisecond
-)
-
 // overlap is how many batches may be in flight before the spacing widens in
 // proportion. Batches that take long are probably queuing, and more of them would
 // lengthen the queue. The spacing so grows as the square root of the round trip.
@@ -50,8 +42,6 @@ type Spacing struct {
 	// Last, if set, reports whether batches are at their last stop, where they cost
 	// the most. Before it, passingDepth of them may be in flight without a wait.
 	Last func() bool
-	// Roomy, if set, reports whether processors can be spared for more and smaller batches.
-	Roomy func() bool
 	// Linger, if set, returns the least spacing of Relaxed batches just now.
 	Linger func() time.Duration
 	// Behind, if set, returns their least spacing while as many as may be are in flight. So
@@ -81,7 +71,6 @@ type Batcher[T any] struct {
 	next      Info // of items
 	lastStart time.Time
 	lastSize  int
-	density   density
 	leaving   bool // a goroutine is on its way to take items
 	gathering int  // calls of Gather in progress
 	inFlight  int
@@ -180,7 +169,6 @@ func (d *departure[T]) Run() {
 	b.mu.Lock()
 	items, info := b.items, b.next
 	b.items, b.lastSize, b.leaving = make([]T, 0, len(items)), len(items), false
-	b.density.note(len(items), b.lastStart)
 	b.mu.Unlock()
 	b.run(items, info)
 	b.finished()
@@ -193,9 +181,6 @@ func (b *Batcher[T]) nextStart() time.Time {
 	}
 	if b.spacing.Overlapping && b.next.Pace == Relaxed {
 		depth = overlap
-	}
-	if !b.density.dense && b.spacing.Roomy != nil && b.spacing.Roomy() {
-		depth = sparseDepth
 	}
 	var spacing time.Duration
 	if b.inFlight >= depth || b.lastSize >= crowd && b.next.Pace == Prompt {
@@ -219,18 +204,4 @@ func (b *Batcher[T]) finished() {
 	b.inFlight--
 	b.startIfDue(time.Now())
 	b.idle.Broadcast()
-}
-
-// density finds out whether items come at sparseRate or more.
-type density struct {
-	dense bool
-	began time.Time
-	items int // since then
-}
-
-func (d *density) note(items int, now time.Time) {
-	d.items += items
-	if period := now.Sub(d.began); period >= ratePeriod {
-		*d = density{dense: float64(d.items) >= sparseRate*period.Seconds(), began: now}
-	}
 }

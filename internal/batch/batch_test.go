@@ -3,7 +3,6 @@ package batch
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -202,32 +201,4 @@ func TestFullBatchesLeaveAtOnceUntilManyAreInFlight(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestOnlySparseItemsPassTheBatchesInFlight(t *testing.T) {
-	for name, c := range map[string]struct {
-		roomy bool
-		each  int // items in a millisecond
-		waits bool
-	}{"sparse": {true, 1, false}, "dense": {true, 5, true}, "sparse with no room": {false, 1, true}} {
-		synctest.Test(t, func(t *testing.T) {
-			var waited atomic.Bool
-			spacing := Spacing{Prompt: 2 * time.Millisecond, Roomy: func() bool { return c.roomy }}
-			settled := time.Now().Add(3 * ratePeriod)
-			b := New(spacing, func(_ []int, info Info) {
-				if info.Opened.After(settled) && time.Since(info.Opened) > 0 {
-					waited.Store(true)
-				}
-				time.Sleep(3500 * time.Microsecond)
-			})
-			for range 300 {
-				b.Add(Relaxed, make([]int, c.each)...)
-				time.Sleep(time.Millisecond)
-			}
-			b.Wait()
-			if waited.Load() != c.waits {
-				t.Errorf("%s: items waited: %v", name, waited.Load())
-			}
-		})
-	}
 }

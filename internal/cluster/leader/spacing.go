@@ -16,12 +16,7 @@ type lingers struct{ onLeader, behindOwn, elsewhere time.Duration }
 
 // WriteSpacing lets commits pace the batches that the leader proposes, since each costs
 // every voter a sync and several wake-ups. A batch that is passed on costs only two messages.
-// At a light load no write waits for another's commit.
-func (c *Caller) WriteSpacing() batch.Spacing {
-	s := c.spacing(lingers{behindOwn: 3})
-	s.Roomy = func() bool { return cores.Pace() == 0 }
-	return s
-}
+func (c *Caller) WriteSpacing() batch.Spacing { return c.spacing(lingers{behindOwn: 3}) }
 
 // RenewalSpacing is short on the leader, where keep-alives wait again among the writes.
 func (c *Caller) RenewalSpacing() batch.Spacing { return c.spacing(lingers{onLeader: 1, elsewhere: 3}) }

@@ -20,11 +20,28 @@ Five replicas and 300 connections shared five cores and one disk. Values had 1 K
 
 ## The choice
 
-Up to four batches may be in flight while under 2,500 writes come in a second, and the replica gathers nothing. A leader with no clients of its own cannot go by its requests alone, so the batcher counts its own items.
+8b20befb let four batches be in flight while under 2,500 writes came in a second. I had expected half a millisecond, and that test gave a fifth of one: a write that no longer waits for a commit
+waits for the sync that is running. On a quiet machine, with the reads too, it lost outright, and was removed.
 
-I had expected half a millisecond, and got a fifth of one. A write that no longer waits for a commit waits for the sync that is running. It costs about a tenth more CPU at that load (379 and 395 µs a request against 327 to 354, in noisy runs).
+| Two steps of one run each | Write p50, ms | µs a request |
+|---|---|---|
+| **One batch in flight** | 3.28, 3.17 | 362, 361 |
+| Up to four | 3.90, 3.40 | 401, 398 |
 
 The mark is the larger wait, and the whole gap to 1.5 ms. It stays, since without it a lost batch passes for a torn one.
+
+## At the full rates
+
+66,000 requests a second on that machine, two steps of one run each. ZooKeeper's figures are from an earlier run on a like machine.
+
+| | Read p50, ms | Write p50, ms | µs a request |
+|---|---|---|---|
+| Rounds 0.5 ms apart or more | 1.90, 1.86 | 4.68, 4.49 | 109, 107 |
+| **Rounds 1.5 ms apart** | 2.70, 2.64 | 4.53, 4.30 | 95, 92 |
+| The first, with a leader that waits 1 ms for a commit and not 3 | 1.85, 1.85 | 3.99, 3.97 | 118, 117 |
+| ZooKeeper | 4.52 | 3.86 | 214 |
+
+Reads had latency to spare, and now pay 0.8 ms for an eighth of the CPU. The aims of 85 µs and of ZooKeeper's median write are both missed, and the last row but one shows that they pull against each other.
 
 ## One queue for floods and the throttle
 
