@@ -156,8 +156,8 @@ func New(life context.Context, o Options) *Reader {
 		forwarded:  o.Forwarded,
 	}
 	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
-	// Reads that the front end has gathered have waited already, and each of its passes should start a round.
-	relaxed := func() time.Duration { return max(o.Thrift*roundSpacing-cores.Linger()/2, cores.LeastSpacing()) }
+	// A round costs four messages, so under load the reads of two passes over the sockets share one.
+	relaxed := func() time.Duration { return max(o.Thrift*roundSpacing+cores.Linger()/2, cores.LeastSpacing()) }
 	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed, Full: int(o.Thrift) * keysInShare, Overlapping: true}, r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r
