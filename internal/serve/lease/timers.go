@@ -36,6 +36,9 @@ const (
 	// has the next one, and a renewal or a write waits behind no more.
 	expiryBatch      = 1024
 	expiriesInFlight = 4
+	// After a search that finds manyDue leases, the next follows at once. A linearizable read waits for all that is
+	// committed, so leases that run out in a stream must end in one, and not in a heap for each checkInterval.
+	manyDue = 32
 	// MostSlowdown is how many times slower leases age while most renewals are held
 	// up. The clock never stops for that, so an abandoned lease ends in any overload.
 	MostSlowdown = 10
@@ -78,8 +81,10 @@ type Timers struct {
 	losses  losses
 	applier applierWatch
 	cutoff  *cutoff // nil unless leases are due; it belongs to Run, as do the next two
-	present Presence
-	askedAt time.Time
+	// censusEnds is when the last census stops standing for a stream of expiries. It belongs to Run.
+	censusEnds time.Duration
+	present    Presence
+	askedAt    time.Time
 
 	mu      sync.Mutex
 	clock   clock
@@ -278,20 +283,33 @@ func (t *Timers) expireDue(ctx context.Context) (more bool) {
 	}
 	at := t.cutoff.at
 	t.cutoff = nil
-	if err := t.whileWatching(func() error { return t.expireAll(ctx, at) }); err != nil {
+	var found int
+	err := t.whileWatching(func() (err error) {
+		found, err = t.expireAll(ctx, at)
+		return err
+	})
+	if err != nil {
 		t.opts.Logger.Debug("lease expiry will be retried", "error", err)
 		return false
 	}
-	return t.now()-at >= checkInterval
+	return found >= manyDue || t.now()-at >= checkInterval
 }
 
 // expireAll ends the leases that were due at a time: the oldest first if they fit
 // one batch, and otherwise in the file's order. A batch that fails holds up no other.
-func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
-	if held, err := t.holdForOutage(ctx, at); held {
-		return err
+func (t *Timers) expireAll(ctx context.Context, at time.Duration) (found int, _ error) {
+	// A census reads every timer, so the searches of a stream share one for a checkInterval.
+	// It has already found the holders of their leases silent, since that takes only half of a TTL.
+	needsCensus := at >= t.censusEnds
+	if needsCensus {
+		if held, err := t.holdForOutage(ctx, at); held {
+			return 0, err
+		}
 	}
 	all := t.due(at, math.MaxInt)
+	if needsCensus && len(all) >= manyDue {
+		t.censusEnds = at + checkInterval
+	}
 	if len(all) > expiryBatch {
 		slices.SortFunc(all, func(a, b timer) int { return state.CompareLeaseIDs(a.ID, b.ID) })
 	} else {
@@ -305,7 +323,7 @@ func (t *Timers) expireAll(ctx context.Context, at time.Duration) error {
 		}
 		batches.Go(func() error { return t.expire(ctx, at, some) })
 	}
-	return batches.Wait()
+	return len(all), batches.Wait()
 }
 
 // expire stamps the leases that need it, and then ends those that are still due.

@@ -491,3 +491,30 @@ func TestMassExpiryKeepsSeveralBatchesInFlightAndPassesOneThatFails(t *testing.T
 		}
 	})
 }
+
+func TestLeasesThatRunOutInAStreamEndInSmallBatches(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		const leases, each, commit = 4000, 40, 10 * time.Millisecond
+		var large atomic.Int64
+		expire := f.timers.opts.Expire
+		f.timers.opts.Expire = func(ctx context.Context, stamps []state.LeaseStamp) error {
+			if len(stamps) > 4*each {
+				large.Add(1)
+			}
+			time.Sleep(commit)
+			return expire(ctx, stamps)
+		}
+		for first := 0; first < leases; first += each {
+			grants := make([]proto.Message, each)
+			for i := range grants {
+				grants[i] = &pb.LeaseGrantRequest{ID: int64(first + i + 1), TTL: 5}
+			}
+			f.Do(grants...)
+			time.Sleep(commit)
+		}
+		time.Sleep(5*time.Second + lateness)
+		if left := f.leases(); left != 0 || large.Load() > 1 {
+			f.t.Errorf("%d leases are left and %d batches were large, want none and at most the first", left, large.Load())
+		}
+	})
+}

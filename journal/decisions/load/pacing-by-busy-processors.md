@@ -59,5 +59,8 @@ and a cheaper applier for keep-alives, which are about a quarter of the saving, 
 
 At 375,000 machines it took 17.1 cores, or 127 µs a request.
 
+Neither run was held. From the return on, read p99 was 51 and 60 ms, and the second had a write p99 of 418 ms from stalls of the commit that were not traced.
+[A later run](../leases/expiring-in-a-stream.md) found what makes the reads late.
+
 Pacing alone, at 25,000 machines with five replicas on four cores of a busy host, halved the syncs (504 to 261) and saved only 4% (367 to 354 µs). The trial's factor did not
 carry over. Full cores batch by themselves, and at full size the fixed cost of batches is a fifth of the whole, not two fifths.
