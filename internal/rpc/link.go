@@ -96,6 +96,22 @@ func (w *linkWaiter) TakeTurn() {
 	}
 }
 
+// Probe leaves the last byte of a message to a turn, which also wakes its sender.
+func (w *linkWaiter) Probe() (_ uplink.Write, sent bool) {
+	p, c := (*pipe)(w), w.conn
+	c.mu.Lock()
+	defer c.unlock()
+	if !p.link.waiting || len(p.unsent) < 2 || p.window <= 0 || c.phase >= closing || !c.hasRoom() {
+		return uplink.Write{}, false
+	}
+	write := p.nextWrite(1)
+	p.unsent = p.unsent[p.writeData(p.unsent[:1]):]
+	if !c.inTurn {
+		c.flush()
+	}
+	return write, true
+}
+
 // linkConn is a connection as an [uplink.Conn].
 type linkConn conn
 

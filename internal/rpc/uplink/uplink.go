@@ -9,6 +9,7 @@
 //
 // A client that is slow, distant or gone must not pass for a full link, or it would hold up all the others.
 // The link keeps packets in order, so a write counts as past it once a later one, on any connection, is acknowledged.
+// A waiting client supplies such a write itself: see probe.go.
 package uplink
 
 import (
@@ -45,6 +46,8 @@ type Write struct {
 type Waiter interface {
 	// TakeTurn makes the write now, and reports it to [Link.Note]. It must not block.
 	TakeTurn()
+	// Probe sends the write's first byte ahead, if it can. It must not block.
+	Probe() (w Write, sent bool)
 }
 
 type sentWrite struct {
@@ -55,12 +58,15 @@ type sentWrite struct {
 
 type waitingWrite struct {
 	Waiter
-	bytes int
+	bytes      int
+	since      time.Time
+	probeAfter time.Duration // of waiting
 }
 
 // A Link is one window. It has a goroutine only while that is filling.
 type Link struct {
 	ackDelay time.Duration // which the other end may add
+	probes   []probe       // unacknowledged; only the watching goroutine uses them
 
 	mu        sync.Mutex
 	window    window
@@ -68,7 +74,7 @@ type Link struct {
 	underWay  int         // their bytes
 	inspected int         // how many of them a look is reading
 	sameConn  int         // the bytes that one connection has written since any other did
-	waiting   []waitingWrite
+	waiting   []*waitingWrite
 	promised  int // the bytes of those, and of turns that are being taken
 	turns     int // the part of promised that is for the turns
 	watched   bool
@@ -91,7 +97,7 @@ func (l *Link) Admit(w Write, waiter Waiter) bool {
 		l.note(w)
 		return true
 	}
-	l.waiting = append(l.waiting, waitingWrite{waiter, w.Bytes})
+	l.waiting = append(l.waiting, &waitingWrite{waiter, w.Bytes, time.Now(), firstProbe})
 	l.promised += w.Bytes
 	l.beginWatching()
 	return false
@@ -140,6 +146,7 @@ func (l *Link) beginWatching() {
 func (l *Link) watch() {
 	for more := true; more; {
 		l.look()
+		l.sendProbes()
 		time.Sleep(lookGap)
 		l.mu.Lock()
 		more = len(l.waiting) > 0
@@ -155,7 +162,10 @@ func (l *Link) look() {
 	l.inspected = len(sent)
 	l.mu.Unlock()
 
-	found, gone := inspect(sent, l.ackDelay)
+	probes := l.takeAcknowledgedProbes() // first, or a write that was acknowledged just before one would seem passed
+	past := countAcknowledged(sent)
+	passed, quick := overtaken(sent[past:], probes)
+	found, gone := inspect(sent, past+passed, l.ackDelay)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -165,15 +175,19 @@ func (l *Link) look() {
 	}
 	l.underWay -= bytesOf(sent[:gone])
 	l.sent, l.inspected = slices.Delete(l.sent, 0, gone), 0
+	l.dropSpentProbes()
+	for _, w := range quick {
+		l.putFirst(w)
+	}
 	for len(l.waiting) > 0 && l.hasRoom(l.turns) {
 		next := l.waiting[0]
-		l.waiting[0], l.waiting = waitingWrite{}, l.waiting[1:]
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
 		l.turns += next.bytes
 		go l.giveTurn(next) // one goroutine could not fill a fast link
 	}
 }
 
-func (l *Link) giveTurn(w waitingWrite) {
+func (l *Link) giveTurn(w *waitingWrite) {
 	w.TakeTurn()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -181,13 +195,19 @@ func (l *Link) giveTurn(w waitingWrite) {
 	l.promised -= w.bytes
 }
 
-// inspect asks the connections about their writes. It also returns how many of the oldest no longer count.
-func inspect(sent []sentWrite, ackDelay time.Duration) (found finding, gone int) {
-	found.at = time.Now()
-	gone = len(sent)
-	for gone > 0 && sent[gone-1].Conn.Acknowledged() <= sent[gone-1].Offset {
-		gone--
+// countAcknowledged counts the writes up to the newest that is acknowledged.
+func countAcknowledged(sent []sentWrite) int {
+	count := len(sent)
+	for count > 0 && sent[count-1].Conn.Acknowledged() <= sent[count-1].Offset {
+		count--
 	}
+	return count
+}
+
+// inspect takes how many of the oldest writes are past the link, and asks the connections
+// about the rest. It also returns how many of the oldest no longer count.
+func inspect(sent []sentWrite, past int, ackDelay time.Duration) (found finding, gone int) {
+	found.at, gone = time.Now(), past
 	found.passed = bytesOf(sent[:gone])
 	if gone > 0 && gone == len(sent) {
 		found.roundTrip, _ = sent[gone-1].Conn.Path()

@@ -38,6 +38,7 @@ type client struct {
 	roundTrip time.Duration
 	lateBy    time.Duration // its acknowledgements are
 	stuck     bool          // it has no room, so nothing is sent
+	far       *wire         // if not nil, a link of its crowd's own, after the machine's
 	turn      chan struct{}
 
 	mu           sync.Mutex
@@ -61,21 +62,32 @@ func (c *client) next() Write {
 
 func (c *client) TakeTurn() {
 	c.wire.link.Note(c.next())
-	c.write()
+	c.write(c.wire.writeBytes)
 	c.turn <- struct{}{}
 }
 
-func (c *client) write() {
+func (c *client) Probe() (Write, bool) {
+	const packetBytes = 100
+	w := c.next()
+	c.write(packetBytes)
+	return w, true
+}
+
+func (c *client) write(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.written += int64(c.wire.writeBytes)
+	c.written += int64(bytes)
 	if c.stuck {
 		return
 	}
-	time.AfterFunc(time.Until(c.wire.send(c.wire.writeBytes))+c.roundTrip+c.lateBy, func() {
+	wait := time.Until(c.wire.send(bytes))
+	if c.far != nil {
+		wait = max(wait, time.Until(c.far.send(bytes)))
+	}
+	time.AfterFunc(wait+c.roundTrip+c.lateBy, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.acknowledged += int64(c.wire.writeBytes)
+		c.acknowledged += int64(bytes)
 	})
 }
 
@@ -88,7 +100,7 @@ func (c *client) run(until time.Time) {
 		case w.Offset-c.Acknowledged() >= socketBytes:
 			time.Sleep(time.Millisecond)
 		case c.wire.link.Admit(w, c):
-			c.write()
+			c.write(w.Bytes)
 		default:
 			<-c.turn
 		}
@@ -100,6 +112,7 @@ type crowd struct {
 	count             int
 	roundTrip, lateBy time.Duration
 	stuck             bool
+	far               *wire
 }
 
 // play runs the crowds for some seconds.
@@ -111,7 +124,7 @@ func play(w *wire, seconds int, crowds ...crowd) (longest time.Duration, share f
 	for _, kind := range crowds {
 		last = nil
 		for range kind.count {
-			c := &client{wire: w, roundTrip: kind.roundTrip, lateBy: kind.lateBy, stuck: kind.stuck}
+			c := &client{wire: w, roundTrip: kind.roundTrip, lateBy: kind.lateBy, stuck: kind.stuck, far: kind.far}
 			c.turn = make(chan struct{}, 1)
 			last = append(last, c)
 			running.Go(func() { c.run(until) })
@@ -193,6 +206,18 @@ func TestClientsThatAreSlowOrGoneHoldUpNoOthers(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			if _, share := play(newWire(400e6), 4, others, crowd{count: 20}); share < 0.7 {
 				t.Errorf("%s: the quick clients got %.2f of the rate", name, share)
+			}
+		})
+	}
+}
+
+// Promises: watch-10.
+func TestACrowdBehindASlowLinkOfItsOwnHoldsUpNoOtherClient(t *testing.T) {
+	for _, farRate := range []float64{1.25e6, 12.5e6} {
+		synctest.Test(t, func(t *testing.T) {
+			slow := crowd{count: 50, far: &wire{rate: farRate}}
+			if _, share := play(newWire(50e6), 2, slow, crowd{count: 1}); share < 0.5 {
+				t.Errorf("beside a crowd at %.0f bytes a second, the quick client got %.2f of the rate", farRate, share)
 			}
 		})
 	}
