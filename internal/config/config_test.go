@@ -48,6 +48,13 @@ func mustParse(t *testing.T, flags, yaml string) *Settings {
 	return s
 }
 
+// kube-apiserver would pass each notification on as a bookmark, to clients that have asked for none.
+func TestIdleWatchesGetNoProgressUnaskedByDefault(t *testing.T) {
+	if mustParse(t, "", "").IdleWatchProgress || !mustParse(t, "--idle-watch-progress", "").IdleWatchProgress {
+		t.Error("it is on by default, or cannot be turned on")
+	}
+}
+
 func TestDefaultsAreOneReplicaOnLoopback(t *testing.T) {
 	s := mustParse(t, "", "")
 	if diff := cmp.Diff(map[string][]string{"default": {"http://localhost:2380"}}, s.Voters); diff != "" {

@@ -33,8 +33,12 @@ type Member struct {
 	InitialAdvertisePeerURLs    URLs          `name:"initial-advertise-peer-urls" placeholder:"URLS" help:"Where other replicas can reach it (default: its entry in --initial-cluster, or where it listens)."`
 	ListenMetricsURLs           URLs          `name:"listen-metrics-urls" placeholder:"URLS" help:"More places to serve metrics, health checks and the status page, without the store."`
 	WatchProgressNotifyInterval time.Duration `default:"10m" help:"How often an idle watch that asked for it is told the revision."`
-	IdleWatchProgress           bool          `default:"true" help:"Send Go's idle watches progress after a compaction."`
 	BalanceWatches              bool          `default:"true" help:"Move some watch streams of etcd's Go client elsewhere while this replica has more than its share."`
+
+	// IdleWatchProgress spares a fleet that has not asked for progress its lists after broken connections. It is
+	// off because programs show the empty responses: kube-apiserver as bookmarks, and etcdctl as lines. Turn it on
+	// if every Go client ignores them. See journal/decisions/watches/idle-progress.md.
+	IdleWatchProgress bool `help:"Send Go's idle watches progress after a compaction, even unasked."`
 
 	PeerPortUnnamed bool `kong:"-"` // ListenPeerURLs is the default
 

@@ -89,7 +89,7 @@ type Shape struct {
 	MostConnections int           `group:"Fleet" json:"most_connections,omitempty" help:"Add read replicas until the fault leaves no more than this on each. Zero adds none."`
 
 	ColdGroups int  `group:"Fleet" json:"cold_groups,omitempty" help:"Groups of small values that only waves write."`
-	Resume     bool `group:"Fleet" json:"resume,omitempty" help:"The clients of --relist first try to resume."`
+	Resume     bool `group:"Fleet" json:"resume,omitempty" help:"Ask for progress, and resume before a --relist."`
 }
 
 func (l Load) check() error {
@@ -139,7 +139,7 @@ func (l Load) config() fleet.Config {
 	config := fleet.Config{
 		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean", Pings: client.Pings{After: l.Ping, Timeout: l.PingTimeout},
 		Connections: l.connections(), Observers: l.Observers, SharedWatches: l.SharedWatches, Page: l.Page,
-		Broadcast: l.Broadcasts > 0, Audience: l.Audience, Roaming: l.roams(),
+		Broadcast: l.Broadcasts > 0, Audience: l.Audience, Roaming: l.roams(), AskProgress: l.Resume,
 	}
 	if l.KeepAlives > 0 {
 		config.Leases, config.KeepAlives, config.LeaseTTL, config.Lapse = l.Machines, l.keepAlives(), l.leaseTTL(), l.Lapse

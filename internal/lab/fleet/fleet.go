@@ -61,6 +61,7 @@ type Config struct {
 	Lapse         float64 // the fraction of the leases that end together, at Plan.LapseAt
 	Broadcast     bool    // agents also watch one shared key
 	Audience      int     // how many do; zero means all
+	AskProgress   bool    // watches ask for progress notifications
 	// Patience is how long a shard waits without progress, when its machines
 	// start up and when it waits for their last events. Zero means 30 s.
 	Patience time.Duration

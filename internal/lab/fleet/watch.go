@@ -127,6 +127,7 @@ func (a *agent) create(w *watcher) {
 	stream.uncreated++
 	w.on, w.created = stream, false
 	request := &pb.WatchCreateRequest{WatchId: int64(len(stream.watchers)), StartRevision: w.revision + 1, PrevKv: w.previous}
+	request.ProgressNotify = a.shard.AskProgress
 	request.Key, request.RangeEnd = a.shard.bounds(w.span)
 	stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }

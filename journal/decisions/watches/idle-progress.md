@@ -13,8 +13,12 @@ A replica already sent progress before it moved a stream, and a rolling restart 
 | Serving a compacted start if the key has not changed since | Ruled out: a watch from a compacted revision always ends as compacted |
 | **After each compaction, tell the watchers that two more like it would overtake** | Chosen. It follows whoever compacts, and costs one message for each watcher in about a history's length |
 
-**Who is told.** Watchers that asked for progress, and etcd's Go client, whose programs already got it unasked before a move. Other libraries do not resume by themselves, or are not known to take it.
-A Go program that assumes an event in each response will now meet an empty one after compactions, and not only at a restart. `--idle-watch-progress=false` is for those.
+**Who is told.** Watchers that asked for progress. Package `client` needs no round, since it asks for its stream's progress by itself.
+
+At first (caf4be91) etcd's Go client was told unasked too, as its programs already were before a move. But a move is rare, and real programs show the response.
+kube-apiserver makes a bookmark of it for each watch that it does not cache, such as those of Events. So `kubectl get events -w` printed a row `<unknown>` after each compaction,
+API clients got bookmarks that they had not allowed, and `etcdctl watch` printed `progress notify`. Release 5 printed nothing.
+That part is now behind `--idle-watch-progress`, which is off. The watches of `direct-idle` ask for progress instead. The figures below are from before, when they got it unasked.
 
 **Cost.** A round tells 5,000 streams a second, so 18,000 take 3.6 s. A stream that gets an event meanwhile has its progress in the same write, so a fleet that hears broadcasts needs few writes for it.
 
