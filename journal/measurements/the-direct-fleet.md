@@ -39,4 +39,5 @@ It ran in turn with 229ad0ce, at 250,000 machines on 24 and 8 cores, each pair w
 So 250,000 is held in the one undisturbed run of this build, and **not in three of three.** A host that takes two cores is enough to miss it, since the crowd leaves about that many.
 In that run the load generator made the crowd in 7 s, so the replicas met about 4,000 reconnections a second, and not 10,000. The three changes were not timed apart.
 
-Not run with these builds: the other three faults, and the `crowd` scene.
+The other faults have no verdict. A killed leader and a dark zone each ran once with 10,000 machines, while the host took 7 and 11 cores. Neither was held, even before the fault, and no answer was wrong.
+A rolling restart was ended unfinished after 100 s. The `crowd` scene was not run. On one full core under 20,000 readers, the longest read still took 852 ms.
