@@ -19,3 +19,4 @@ The research, the benchmark, the checkers and the shape of the code.
 | [light-and-timed-tests](light-and-timed-tests.md) | Light tests share cores, and timed ones run alone | current |
 | [real-conditions](real-conditions.md) | The fleets under real conditions | current |
 | [a-crowd-on-eight-cores](a-crowd-on-eight-cores.md) | A reconnecting crowd on the load's eight cores | current |
+| [shorter-manual](shorter-manual.md) | A shorter manual | current |

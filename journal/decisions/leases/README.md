@@ -15,3 +15,4 @@ Renewals, the lease clock and keeping leases through trouble.
 | [direct-renewals](direct-renewals.md) | On slow disks, leases are renewed without the log | current |
 | [waiting-for-redials](waiting-for-redials.md) | After an outage, leases wait for clients to dial again | current |
 | [starved-leader-hands-over](starved-leader-hands-over.md) | A starved leader hands over | replaced |
+| [expiring-in-a-stream](expiring-in-a-stream.md) | Ending leases as they run out | current |
