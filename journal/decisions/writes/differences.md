@@ -70,6 +70,21 @@ A job's steps have no caller, so their values are marked. What is left is how mu
 
 So a write costs about 790 B with the log on the large file, where 1,000 were required and 700 hoped for. Its garbage was still growing, so the cleaner's share is too low. Its records were still shrinking, as more keys got bases.
 
+**The fleet,** with real values at 250,000 machines through a swap, on a quiet machine (f48545bd) and a file of 2.7 GB. Two figures are the steady one and the one from the return on:
+
+| | Disk, MB/s a replica | Read p99, ms | Write p99, ms | Watch delay p99 from the return on, s | Catch-up, s |
+|---|---|---|---|---|---|
+| First run | 33; 36 | 22; 28 | 74; 72 | **1.44** | 10.1 |
+| Second | 34; 38 | 19; 31 | 46; 63 | **1.74** | 6.7 |
+| With 4 MiB for a watch stream, not 1 | 35; 38 | 20; 27 | 92; 60 | **1.44** | 7.4 |
+| The same again | 34; 38 | 20; 25 | 80; 60 | **1.47** | 6.7 |
+
+That is about 760 B for a steady write, with the log. No answer was wrong, and **no run was held:** the returning replica's watchers miss the gate of 1 s, as they do with encrypted values. Every other gate passed.
+The larger stream gained nothing clear, and was not kept. No run without differences was made on that machine, and none at 500,000.
+
+**Processor time,** in `BenchmarkFleet` on three cores of a busy machine. With encrypted values a write took 11.4, 10.8 and 11.5 µs on 44ca64ae, and 11.7, 11.8 and 12.5 on c79eb964, in turns. A profile puts 2% on the attempt.
+Real values take 19 to 21 µs, in other runs. So differences spend the processor to spare the disk, most of it beside the applier.
+
 ## Wrong guesses, and what was found
 
 - **That one put in a request was enough.** A base needs a place after its revision's changes, which is known at once only for a single put. But the benchmark ages its file with transactions of 100, so no key had a base when the traffic began.

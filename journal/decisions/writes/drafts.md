@@ -30,6 +30,7 @@ A test now renews the longest lease and counts allocations.
 | Tables and drafts (a87823a3) | 3.4 | under 0.3 | 0.2, and 0.2 of prefetching | 0.8 |
 
 The host took up to 9 cores in the first run and under one in the second, so part of the fall is not the change's.
+The larger memo (1db5d056) should take away the searches. It was not profiled by itself.
 
 ## Drafts
 
@@ -43,6 +44,7 @@ A **draft** is the put's record, with 64 spare bytes in front for the header. Wi
 It is one function of the put and the version that it replaces. A reader calls it on a guess, and the applier calls it again if the guess was wrong.
 The trial in the roofline study had a second, simpler applier for prepared writes, without rights, leases or quotas. That was not built.
 
+In the Kubernetes fleet with real values, the applier's thread then takes 3.6 s in 10, and the readers 7.6, of which 6.1 are drafts.
 This moves work, and saves none. With real values about one draft in eight is made again by the applier, after a flush or because it overtook the reader.
 
 ## What is left
