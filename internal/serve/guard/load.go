@@ -4,6 +4,7 @@ package guard
 // Nothing tells it from a flood but that a flood's pile stops growing. So once the waiting writes of all users are a
 // heap of torrentUnits, each user whose pile grows gets a credit, which lets twice its usual number pass the bound.
 // The credit doubles while the pile still grows. It is lost if the largest does not help, which is an overload.
+// A large flood earns a credit too, while its client gets going. So a pile that stands under one counts as growing.
 // See journal/decisions/load/a-load-is-no-flood.md.
 
 import (
@@ -44,6 +45,11 @@ func (s *stretch) piledUp(now time.Time) bool {
 	return s.arrived-s.ended > s.waiting*3/4+leastUnits && now.Sub(s.began) >= settleTime/2
 }
 
+// stands reports whether the user's outstanding writes have not shrunk for long.
+func (s *stretch) stands(now time.Time) bool {
+	return s.arrived >= s.ended && now.Sub(s.began) >= standingTime
+}
+
 // review judges a user who has writes waiting.
 func (g *gate) review(s *share, now time.Time) {
 	if g.heap >= torrentUnits {
@@ -62,7 +68,8 @@ func (g *gate) review(s *share, now time.Time) {
 	if s.load != nil && now.Before(s.load.expires) {
 		known = *s.load
 	}
-	if now.Sub(g.heapedAt) > creditTime || !past.piledUp(now) {
+	fallsShort := past.piledUp(now) || known.credit > 0 && past.stands(now)
+	if now.Sub(g.heapedAt) > creditTime || !fallsShort {
 		return
 	}
 	if past.ended < known.credit { // in a stall, any credit is too small

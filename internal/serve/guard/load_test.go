@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // offer sends a user's writes to the first replica at a rate, whatever the replies.
@@ -107,6 +109,45 @@ func TestAFloodFromASlowClientIsNoLoad(t *testing.T) {
 			t.Errorf("another user's median write took %v", median)
 		}
 	})
+}
+
+// besideARisingFlood returns another user's median write in the flood's last three seconds, in commits.
+func besideARisingFlood(t *testing.T, length time.Duration) (commits float64) {
+	synctest.Test(t, func(*testing.T) {
+		const writers, last = 5000, 3 * time.Second
+		m := newModel(3*time.Millisecond, 200*time.Microsecond)
+		modest := m.offer("modest", 50, length-last)
+		var flood sync.WaitGroup
+		end := time.Now().Add(length)
+		for range writers {
+			time.Sleep(time.Second / writers)
+			flood.Go(func() {
+				for time.Now().Before(end) {
+					_ = m.write(m.gates[0], "noisy") // it may be refused
+				}
+			})
+		}
+		modest()
+		beside := m.offer("modest", 50, last)()
+		flood.Wait()
+		commits = float64(beside[len(beside)/2]) / float64(m.commit)
+	})
+	return commits
+}
+
+// Promises: access-16.
+func TestAFloodThatHasEarnedACreditLosesIt(t *testing.T) {
+	if commits := besideARisingFlood(t, 14*time.Second); commits > 5 {
+		t.Errorf("another user's median write took %.0f commits", commits)
+	}
+}
+
+func TestALargeFloodSparesOthersFromItsStart(t *testing.T) {
+	var fault error
+	if commits := besideARisingFlood(t, 4*time.Second); commits > 5 {
+		fault = fmt.Errorf("another user's median write took %.0f commits", commits)
+	}
+	knownbug.Fails(t, fault)
 }
 
 // Promises: access-16.

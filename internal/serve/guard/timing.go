@@ -34,6 +34,8 @@ const (
 const (
 	// A pile is first measured once its oldest write has waited for settleTime.
 	settleTime = 50 * time.Millisecond
+	// standingTime outlasts a wave of a load, in which its pile may not shrink either.
+	standingTime = 2 * time.Second
 	// creditTime is how long a credit lasts, and how long after a heap more are given. The next heap delays 2,048 writes.
 	creditTime = 5 * time.Minute
 	// overloadTime is how long the gate remembers the rate that the cluster could carry.

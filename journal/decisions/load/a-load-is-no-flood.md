@@ -43,6 +43,19 @@ The last row is the price. An open overload also passes for a second or two in e
 Beside the real flood of 3,000 puts, another user's median is now 7.0, 9.7 and 9.5 ms, in turns with 5.4, 7.0 and 7.6 for 286cadd5. The aim is under 12. The builds differ in their pacing too, so the cause of that gap is not known.
 On a very busy machine, two earlier runs gave 15.5 and 20.3 ms, where a put alone took 4. The second missed the aim.
 
+## A flood that earned a credit
+
+A flood of over 2,048 writes grows like a load while its client gets going, and so earned a credit. Its pile then stood still, so it kept that credit for five minutes.
+Now a pile that has not shrunk for 2 s under a credit counts as growing. The credit doubles to its largest and is then lost, and only real growth earns another.
+A shorter time was not tried, since it would also take the credit from a load in the middle of a wave.
+
+| Another user's writes beside 6,000 puts of 4 KB, after the first 3 s; one run each | 286cadd5 | With credits | With this rule |
+|---|---|---|---|
+| Three replicas on two cores, which limit the flood: median | 4 ms | 72 to 103 ms | 4 ms |
+| On four cores, where its client limits it: median, p90 | 3, 6 ms | 4 to 5, 35 to 51 ms | 3 to 4, 28 to 35 ms |
+
+In the second row the cluster carries all that the client can send, so the flood still passes for a load. That is a known issue, with the first seconds. The rule was not run at full size.
+
 ## Many equal users
 
 On slow volumes, writes took 50 ms, and each of the fleet's eight users had 64 under way. One that then piled up alone waited long for its credit: 8% of two seconds' writes were late.
