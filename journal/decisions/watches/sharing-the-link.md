@@ -43,6 +43,32 @@ The proxied fleet through a swap, from the return on. Each row is one run.
 In the last run the backlog left at about 200,000 events in 100 ms, which is the link's rate. On a fast link the window's own work did not show in a profile.
 The simulator's story went from over 2 s to 0.2 s.
 
+## A crowd behind a slow link of its own
+
+The four rules were not enough. Such a crowd keeps acknowledging, late, just as a full link does. The quick client whose write would show the difference was waiting in line behind it.
+
+| Option | Outcome |
+|---|---|
+| A least rate for the window | Not built. It fails on a link below that rate, and for a crowd above it |
+| Separate windows for quick and slow clients | Not built. Under the window a slow crowd is acknowledged promptly too, so it would keep changing sides |
+| A ping to each waiter | Not built. Proxies may limit pings |
+| **A waiter sends one byte ahead. If that passes an earlier write, the waiter goes first** | Chosen. On a full link nothing passes, so nothing changes |
+
+One quick watcher beside a crowd, in network namespaces; its delay's median and p99, one run each:
+
+| The crowd, and the events a second | Release 5 | Window | With probes |
+|---|---|---|---|
+| 50 behind 10 Mbit/s; 200 of 32 KB | 1.9, 15 ms | 3.4, 6.2 s | 1.5, 7 ms |
+| The same; 1,000 of 300 B | 1.1, 14 ms | 5 ms, 1.6 s | 4, 20 ms |
+| 50 behind 100 Mbit/s; 500 of 4 KB | 1.5, 20 ms | 1.5, 3.9 s | 0.9, 160 ms |
+| 500 behind 10 Mbit/s; 200 of 300 B | 2.1, 19 ms | 2.3, 272 ms | 1.4, 256 ms |
+| 200 that are gone; 200 of 32 KB | 1.8, 19 ms | 3.3 ms, 1.5 s | 1.5, 148 ms |
+
+With the replica's own link full at 400 Mbit/s, the read p99 was 355 ms in release 5, 13 with the window, and 15 with probes.
+
+The last column is from a first form, which probed half as often. Probing more often took the third row to 9 ms. Preferring waiters that have sent no probe came last,
+and ran only on an overloaded machine, where the puts themselves took up to 280 ms and the watcher's p99 was 93 to 577 ms. So its gain is unproven.
+
 ## Wrong guesses
 
 - The first rule for shrinking went by the bytes still under way. Those fall with the window, while the old queue is still being measured, so it shrank again and again.
@@ -51,6 +77,7 @@ The simulator's story went from over 2 s to 0.2 s.
 
 ## What is left
 
+- When hundreds of clients fall behind at once, a quick watcher can still be held up for about 0.3 s. The likely cause is the time that its first probe takes to come.
 - The goal of 25 ms is missed. In the 50 MB/s run all late reads fell in the two seconds in which the file and the borrowed events came *in*, and none in the 2.5 s of backlog after that.
   The window governs only what a replica sends. Pacing a donor and a lender by the receiver's queue is the next step.
 - A crowd of small writes can keep 55 ms of queue. That was tested only in the model.
