@@ -19,6 +19,8 @@ type generator struct {
 	// forwardOnly avoids ranges that end before they start. Whether etcd permits
 	// a user such a range, which holds no key, is an accident of its interval tree.
 	forwardOnly bool
+	// similar makes most values long, and alike.
+	similar bool
 }
 
 func pick[T any](g *generator, choices ...T) T { return choices[g.IntN(len(choices))] }
@@ -48,7 +50,12 @@ func (g *generator) span() (key, end []byte) {
 	return key, end
 }
 
-func (g *generator) value() []byte { return []byte(pick(g, "", "x", "y", fmt.Sprint(g.IntN(1000)))) }
+func (g *generator) value() []byte {
+	if g.similar && !g.oneIn(15) {
+		return g.similarValue()
+	}
+	return []byte(pick(g, "", "x", "y", fmt.Sprint(g.IntN(1000))))
+}
 
 func (g *generator) nearRevision() int64 { return g.revision + 2 - g.Int64N(25) }
 

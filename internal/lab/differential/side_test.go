@@ -21,6 +21,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/swapline/swapline/internal/clientwire"
 )
 
 const callTimeout = 30 * time.Second
@@ -29,6 +31,8 @@ const callTimeout = 30 * time.Second
 type side struct {
 	conn   *grpc.ClientConn
 	tokens map[string]string // by user
+	// id, if set, is the last write's. Each write is then sent twice.
+	id *clientwire.ID
 }
 
 // An outcome is what a client saw, less what may differ between two right answers.
@@ -58,8 +62,16 @@ func methodFor(request proto.Message, streamed bool) (found protoreflect.MethodD
 	return found
 }
 
-// call sends one request and merges the replies, of which only RangeStream has several.
 func (s *side) call(ctx context.Context, user string, request proto.Message, streamed bool) outcome {
+	if repeatable := s.withNextID(request); repeatable != nil {
+		request = repeatable
+		s.send(ctx, user, request, streamed)
+	}
+	return s.send(ctx, user, request, streamed)
+}
+
+// send sends one request and merges the replies, of which only RangeStream has several.
+func (s *side) send(ctx context.Context, user string, request proto.Message, streamed bool) outcome {
 	ctx, cancel := context.WithTimeout(s.as(ctx, user), callTimeout)
 	defer cancel()
 	method := methodFor(request, streamed)
