@@ -28,7 +28,7 @@ func (k *keepAlives) ask(request proto.Message) (proto.Message, error) {
 	return &pb.LeaseKeepAliveRequest{ID: renewal.ID}, nil
 }
 
-func (k *keepAlives) resume() (requests []proto.Message) {
+func (k *keepAlives) resume(*link) (requests []proto.Message) {
 	for _, id := range k.pending {
 		requests = append(requests, &pb.LeaseKeepAliveRequest{ID: id})
 	}

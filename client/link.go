@@ -43,6 +43,8 @@ type link struct {
 	distance atomic.Int64 // see roundTrip
 	// serving is what its health check said at the dial.
 	serving bool
+	// ofSwapline is set if that check named a cluster, which etcd and proxies do not.
+	ofSwapline bool
 
 	// left ends once the link takes no new call, and open once it is closed.
 	left, open    context.Context
@@ -92,6 +94,7 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 		l.close()
 		return nil, err
 	}
+	l.ofSwapline = len(headers[clientwire.ClusterHeader]) > 0
 	go l.watchOver()
 	return l, nil
 }

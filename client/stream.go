@@ -54,7 +54,7 @@ type protocol interface {
 	// ask takes a caller's request, and returns what to send for it, if anything.
 	ask(request proto.Message) (send proto.Message, _ error)
 	// resume returns what brings a new replica to where the last one was.
-	resume() []proto.Message
+	resume(to *link) []proto.Message
 	// answer takes a replica's reply. An error ends the stream for the caller.
 	answer(reply proto.Message) (deliver []proto.Message, send proto.Message, _ error)
 	// tick returns what to send now and then, if anything.
@@ -280,7 +280,7 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 	defer context.AfterFunc(g.link.left, end)()
 
 	m.mu.Lock()
-	g.end, g.outbox, m.leg = end, m.protocol.resume(), g
+	g.end, g.outbox, m.leg = end, m.protocol.resume(g.link), g
 	m.queue(nil)
 	m.mu.Unlock()
 	defer func() {

@@ -1,7 +1,7 @@
 package client
 
 // Each watcher goes on at the next replica from its last event or progress notification, so its caller sees one
-// unbroken stream. The header of a response with events does not count, since etcd's can be ahead of them.
+// unbroken stream. The header of a response with events counts only if it is Swapline's: etcd's can be ahead of them.
 
 import (
 	"maps"
@@ -27,6 +27,8 @@ type watches struct {
 	conn *Conn
 	// reopens is set if the caller is etcd's Go client, which opens a stream again that ends in Unavailable.
 	reopens bool
+	// trustsHeaders is set while the replica is one whose headers are never ahead of its events.
+	trustsHeaders bool
 
 	byOwnID, byCallersID map[int64]*watcher
 	lastOwnID, nextID    int64
@@ -136,8 +138,8 @@ func (s *watches) remove(w *watcher) {
 	}
 }
 
-func (s *watches) resume() (requests []proto.Message) {
-	s.creating = nil
+func (s *watches) resume(to *link) (requests []proto.Message) {
+	s.creating, s.trustsHeaders = nil, to.ofSwapline
 	for _, id := range slices.Sorted(maps.Keys(s.byOwnID)) {
 		w := s.byOwnID[id]
 		w.fragments = nil
@@ -261,6 +263,9 @@ func (s *watches) events(w *watcher, reply *pb.WatchResponse) []proto.Message {
 		return nil
 	case !notification:
 		w.reached, w.shown = reply.Events[len(reply.Events)-1].Kv.GetModRevision(), max(w.shown, revision)
+		if s.trustsHeaders {
+			w.reached = max(w.reached, revision)
+		}
 	default:
 		w.reached = revision
 		if !w.request.ProgressNotify && !s.reopens {

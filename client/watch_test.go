@@ -56,7 +56,7 @@ func (s watchScript) gives(reply *pb.WatchResponse, want ...*pb.WatchResponse) {
 
 func (s watchScript) movesFrom(revision int64) {
 	s.t.Helper()
-	if got := s.resume()[0].(*pb.WatchRequest).GetCreateRequest().StartRevision; got != revision {
+	if got := s.resume(new(link))[0].(*pb.WatchRequest).GetCreateRequest().StartRevision; got != revision {
 		s.t.Fatalf("it goes on from %d, want %d", got, revision)
 	}
 }
@@ -85,6 +85,16 @@ func TestAHeaderThatIsAheadOfItsEventsLosesNone(t *testing.T) {
 	s.gives(at(90, id, 5, 6), at(90, 0, 5, 6))
 	s.gives(at(90, id, 7), at(90, 0, 7))
 	s.movesFrom(8)
+}
+
+// A compaction between the last event and the header would otherwise end the watch.
+func TestAWatchGoesOnAfterSwaplinesHeader(t *testing.T) {
+	s := newWatchScript(t)
+	s.resume(&link{ofSwapline: true})
+	id := s.create(&pb.WatchCreateRequest{StartRevision: 5})
+	s.gives(created(at(4, id)), created(at(4, 0)))
+	s.gives(at(9, id, 6), at(9, 0, 6))
+	s.movesFrom(10)
 }
 
 func TestAMoveInTheMiddleOfARevisionRepeatsNoFragment(t *testing.T) {
