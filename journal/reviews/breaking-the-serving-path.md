@@ -11,7 +11,7 @@ No write or lease was lost, and no read was stale. The first three finds have on
 
 | What happened | Cause | What was done |
 |---|---|---|
-| **Slow clients held up a quick watcher for seconds** (watch-10) | A crowd behind its own slow link passed for a full link | [Waiting streams send probes](../decisions/watches/sharing-the-link.md#a-crowd-behind-a-slow-link-of-its-own). About 0.3 s remains when hundreds fall behind at once |
+| **Slow clients held up a quick watcher for seconds** (watch-10) | A crowd behind its own slow link passed for a full link | [Waiting streams send probes](../decisions/watches/sharing-the-link.md#a-crowd-behind-a-slow-link-of-its-own). The median went from 3.4 s to 2 ms |
 | **`kubectl get events -w` printed `<unknown>` rows**, and `etcdctl watch` printed progress | Go's client got progress unasked after each compaction | [It is off by default](../decisions/watches/idle-progress.md). Both print nothing again |
 | **A flood of 6,000 puts took another user's median from 4 ms to about 80** (access-16) | It earned a load's credit as it began, and kept it | [A pile that stands loses its credit](../decisions/load/a-load-is-no-flood.md#a-flood-that-earned-a-credit). The rest is a known issue |
 | A watch through package `client` ended as compacted needlessly (watch-2), in seeds 731315 and 731380 | After a move it resumed from its last event, and not from the later header | It resumes from the header, if the replica is Swapline's. The seeds did not fail on each repeat, so a unit test holds this |
@@ -22,7 +22,7 @@ No write or lease was lost, and no read was stale. The first three finds have on
 
 | What | Check |
 |---|---|
-| Polls beside raft | `torture --secure`: five seeds of 40 s with all faults, and three of 30 s with two of five voters on release 5. 70,000 reads and 250 faults. The other 390 simulated seeds passed |
+| Polls beside raft | `torture --secure`: five seeds of 40 s with all faults, and three of 30 s with two of five voters on release 5. 70,000 reads and 250 faults. 390 of 401 simulated seeds passed, and 23 of 24 with the client after its fix. That one, 731510, waits for a read replica as above |
 | Chains that are verified once (access-3) | A known certificate that expired, was revoked, or lost its issuer or authority was refused on its open connection and on a new one. Another client kept its own. The client now hears only `bad certificate` |
 | Handshakes and keep-alives | 1,500 newcomers with leases of 3 s joined a replica with four full cores and `GOMEMLIMIT=200MiB`. The last took 1 s, as on 286cadd5. No lease was lost, no answer was out of order, and the peak was 110 MiB |
 | Previous values, and events from memory | Nine watchers that stall, under rewrites, compactions and a defragmentation: 111,000 events and their previous values were right |

@@ -66,8 +66,9 @@ One quick watcher beside a crowd, in network namespaces; its delay's median and 
 
 With the replica's own link full at 400 Mbit/s, the read p99 was 355 ms in release 5, 13 with the window, and 15 with probes.
 
-The last column is from a first form, which probed half as often. Probing more often took the third row to 9 ms. Preferring waiters that have sent no probe came last,
-and ran only on an overloaded machine, where the puts themselves took up to 280 ms and the watcher's p99 was 93 to 577 ms. So its gain is unproven.
+The last column is from a first form, which probed half as often. Probing more often took the third row to 9 ms, and left the last two at about 260.
+Repeated probes were using up each look's share, so waiters that have sent none now go first. That took those two rows to 12 and 80 ms, and the read p99 on the full link was 20.
+On an overloaded machine, where the puts themselves took up to 280 ms, that form's p99 was 93 to 577 ms.
 
 ## Wrong guesses
 
@@ -77,7 +78,7 @@ and ran only on an overloaded machine, where the puts themselves took up to 280 
 
 ## What is left
 
-- When hundreds of clients fall behind at once, a quick watcher can still be held up for about 0.3 s. The likely cause is the time that its first probe takes to come.
+- When hundreds of clients fall behind at once, a quick watcher still waits for its first probe. Eight go out in a millisecond, so a crowd of thousands would take tenths of a second. That was not measured.
 - The goal of 25 ms is missed. In the 50 MB/s run all late reads fell in the two seconds in which the file and the borrowed events came *in*, and none in the 2.5 s of backlog after that.
   The window governs only what a replica sends. Pacing a donor and a lender by the receiver's queue is the next step.
 - A crowd of small writes can keep 55 ms of queue. That was tested only in the model.
