@@ -52,12 +52,13 @@ type ChoosyReader interface {
 // open returns the record in a slot. If that must be read, so is what follows it, up to ahead bytes in all.
 func (w *Window) open(device io.ReaderAt, e *extent, t table, s slot, ahead int) (record, error) {
 	if e != w.extent || s.offset < w.start || s.offset+s.size > w.end {
+		w.extent = nil // until the read succeeds, since moveOn pairs it with the last record asked for
 		if choosy, ok := device.(ChoosyReader); ok {
 			if err := choosy.Refusal(s.size); err != nil {
 				return record{}, err
 			}
 		}
-		w.extent, w.start, w.end = nil, s.offset, min(s.offset+max(min(ahead, largestRead), s.size), t.dataSize())
+		w.start, w.end = s.offset, min(s.offset+max(min(ahead, largestRead), s.size), t.dataSize())
 		if err := readAt(device, w.sized(w.end-w.start), e.Offset+int64(len(t)+w.start)); err != nil {
 			return record{}, err
 		}

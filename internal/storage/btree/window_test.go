@@ -2,6 +2,7 @@ package btree
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -54,5 +55,31 @@ func TestAWindowDoesNotReadAheadIntoADeadRecord(t *testing.T) {
 	f.must(err)
 	if data, err := f.last.Record(second, &w); data != nil || err != nil {
 		t.Errorf("a deleted record reads as %q, %v", data, err)
+	}
+}
+
+type refusingReader struct{ io.ReaderAt }
+
+func (refusingReader) Refusal(int) error { return io.ErrShortBuffer }
+
+func TestAWindowThatWasRefusedServesALaterCommit(t *testing.T) {
+	f := newFixture(t, 1)
+	for range 3000 {
+		f.add(bytes.Repeat([]byte{1}, 1000))
+	}
+	f.commit()
+	ids, w := f.model.ids(), NewWindow(make([]byte, 32<<10))
+	records := f.last.heaps[recordHeap].clone()
+	_, err := f.last.Record(records.extents[1].First, &w)
+	f.must(err)
+	_, err = f.last.Through(refusingReader{f.device}).Record(ids[0], &w)
+	if !errors.Is(err, io.ErrShortBuffer) {
+		t.Fatalf("a read that is refused gives %v", err)
+	}
+
+	records.replace(0, 1, nil) // so the window's extent now stands where the refused record's did
+	found, err := w.read([]heap{records}, ids[1])
+	if found.data != nil || err != nil {
+		t.Errorf("a record that is gone reads as %d bytes, %v", len(found.data), err)
 	}
 }
