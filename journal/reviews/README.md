@@ -44,3 +44,5 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [breaking-version-6-leases-and-streams](breaking-version-6-leases-and-streams.md) | Trying to break cluster version 6: upgrades, leases, streams and revert | current |
 | [breaking-the-five-rules](breaking-the-five-rules.md) | Breaking the five rules on rollbacks and forks | current |
 | [breaking-request-ids-and-identities](breaking-request-ids-and-identities.md) | Trying to break request IDs, the client and identities | current |
+| [breaking-differences-and-format-4](breaking-differences-and-format-4.md) | Trying to break differences, drafts and file format 4 | current |
+| [breaking-the-serving-path](breaking-the-serving-path.md) | Trying to break the serving path | current |
