@@ -188,3 +188,21 @@ func BenchmarkPaths(b *testing.B) {
 		})
 	}
 }
+
+func TestARelayThatWasStalledReleasesNoPacketEarly(t *testing.T) {
+	const delay, stall = time.Minute, time.Hour
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	sent := time.Now()
+	_, writeErr := unix.Write(ends[1], []byte("packet"))
+	l := &line{fd: ends[0], delay: delay}
+	_, takeErr := l.take(sent.Add(delay - stall/2))
+	err = errors.Join(writeErr, takeErr, l.release())
+	if err != nil || l.count != 1 {
+		t.Errorf("it still holds %d packets of one: %v", l.count, err)
+	}
+}

@@ -159,7 +159,9 @@ type line struct {
 
 type packet struct {
 	bytes []byte
-	due   time.Time
+	due   time.Time // by a guess at its arrival
+	// leaves is later than due if the relay was stalled. The packet may then have only just arrived.
+	leaves time.Time
 }
 
 func (l *line) run() error {
@@ -209,7 +211,11 @@ func (l *line) take(due time.Time) (emptied bool, _ error) {
 			return false, fmt.Errorf("read from a tunnel: %w", errno)
 		}
 		l.spare = l.spare[:len(l.spare)-1]
-		l.held[(l.first+l.count)%mostHeld] = packet{buffer[:size], due}
+		leaves := time.Now().Add(l.delay - tick)
+		if leaves.Before(due) {
+			leaves = due
+		}
+		l.held[(l.first+l.count)%mostHeld] = packet{buffer[:size], due, leaves}
 		l.count++
 	}
 	return false, nil
@@ -219,8 +225,9 @@ func (l *line) take(due time.Time) (emptied bool, _ error) {
 func (l *line) release() error {
 	for l.count > 0 {
 		next := l.held[l.first]
-		late := time.Since(next.due)
-		if late < -tick/2 {
+		now := time.Now()
+		late := now.Sub(next.due)
+		if next.leaves.Sub(now) > tick/2 {
 			return nil
 		}
 		if _, errno := l.transfer(unix.SYS_WRITE, next.bytes); errno != 0 {
