@@ -25,3 +25,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [handshakes-on-three-cores](handshakes-on-three-cores.md) | Why handshakes use one core of three | current |
 | [fleets-under-real-conditions](fleets-under-real-conditions.md) | The fleets under real conditions: every run | current |
 | [the-direct-fleet](the-direct-fleet.md) | The direct fleet, under real conditions | current |
+| [fleets-at-250000](fleets-at-250000.md) | The three fleets at 250,000 machines, beside release 5 | current |

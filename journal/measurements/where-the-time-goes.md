@@ -53,3 +53,45 @@ Those are estimates from the cost of the system calls and of the memory that eac
   It made 2,700 handshakes a second of the 10,000 that were planned. Half of the crowd was back after 5.6 s, and the last after 11.2, nearly all of it spent waiting in the load.
 
 So the replicas take three to six times the limit's CPU, and still leave cores idle while requests wait. Both the work and the coordination must shrink, and the load generator must get cheaper before the direct fleet can be judged.
+
+## After pacing, drafts, format 4 and the work on crowds
+
+The same runs of 4b3df21e, with timers added at each stage of a read and a write. No answer was wrong, and no fleet was held.
+**The host took much of the machine,** and tests ran beside the direct fleet on about nine cores. So that column shows a starved cluster. [The quiet runs](fleets-at-250000.md) have the verdicts.
+
+| | Kubernetes | Proxied | Direct |
+|---|---|---|---|
+| Cores that the host kept waiting: steady; in the catch-up | 1.3; 4.3 | 6.2; 2.7 | 7.0; 4.4 |
+| **Read:** typical, against a limit of 2 | 6.9; 9.7 | 15; 11 | 27; 90 |
+| Slowest 1% | 22; 41 | 172; 51 | 492; 2,230 |
+| **Write:** typical, against a limit of 4.5 | 28; 40 | 44; 31 | 52; 197 |
+| Slowest 1% | 68; 123 | 442; 76 | 5,070; 2,420 |
+| Watch delay after the return: typical, slowest 1% | 46, **1,610** | 66, 705 | 164, 2,620 |
+| **Catch-up,** s, against limits of 4.8, 2.4 and 1.4 | 18.2 | 6.5 | 19.3 |
+| **The replicas' cores, steady:** the limit | 4.8 | 4.1 | 2.8 |
+| Computing | 11.0 | 12.5 | 12.1 |
+| Sending and receiving | 1.9 | 3.3 | 5.1 |
+| In the file system | 1.3 | 0.9 | 0.8 |
+| Idle | 9.8 | 7.3 | 5.9 |
+| The largest parts | Applying 2.9, raft and links 2.2, watches 2.2 | Reads 2.7, watches 2.2, the poller 2.1 | Reads 5.4, the poller 2.4, watches 1.8 |
+| The disk, MB/s | 532; 753 | 293; 569 | 97; 183 |
+
+A request takes under 0.2 ms of CPU, so nearly all of its time is waiting. The timers say for what. Each cell has the steady median, 90th and 99th percentile, in ms.
+
+| Stage | Kubernetes | Proxied | Direct |
+|---|---|---|---|
+| A read waits for its round to begin | 0.7, 2.6, 3.8 | 2.2, 5.9, 13 | 2.7, 11, 26 |
+| The round finds its index. The limit is 2 | 2.6, 3.6, 6.3 | 3.9, 12, 27 | 5.7, 20, 50 |
+| The applier reaches that index | 0, 3.8, 12 | 0, 10, 24 | 0, 10, 36 |
+| The round's reads are answered | 0.4, 0.9, 2.3 | 0.6, 14, 93 | 5.2, **50, 128** |
+| A write waits for its batch at a follower | 3.1, 5.7, 8.0 | 4.5, 9.6, 20 | 3.7, 13, 32 |
+| And again at the leader | **8.8,** 12, 13 | **12,** 17, 50 | **11,** 20, 57 |
+| For room in the window | 0, 0, 0 | 0, 0, 147 | 0, 24, 821 |
+| It is committed and applied. The limit is 2.5 | **13,** 24, 42 | **20,** 74, 132 | **16,** 97, 361 |
+| Of that, one sync of the log, which the mark's follows | 1.6, 3.5, 8.4 | 2.3, 8.2, 20 | 2.1, 8.4, 25 |
+| Of that, from the commit until it is applied | 2.9, 6.4, 14 | 3.9, 35, 179 | 2.7, 34, 388 |
+
+- **A typical write waits by design:** two batches, and then a commit in which one batch is sent, synced twice and applied in turn. That is far inside the gate, and is what pacing paid for its CPU.
+- **Kubernetes' last ones are one watcher's backlog.** The returning replica owes one stream 6.5 s of events with their previous values, and sends them in 2.2 s. No other gate failed.
+- **When the host takes cores, the tail is single threads, while five or more cores are idle.** An applier that loses its core is 180 to 390 ms behind, the window then holds writes, and a round's reads are answered late.
+- **The CPU is still three to six times the limit.** In the direct fleet, a read's lookup and reply alone cost about 55 µs, against 11.
