@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -98,6 +99,27 @@ func (r *replica) expect(want string) {
 		got = stopped
 	}
 	storetest.Equal(r.t, r.Name, got, want)
+}
+
+func TestResumeIsAdvisedOnlyOnceItWouldFindTheMarks(t *testing.T) {
+	a, b := newReplica(t, "a").elect(3, 73).put(2), newReplica(t, "b").elect(4, 74).put(3)
+	syncing, synced := make(chan struct{}), make(chan struct{})
+	var slowDisk sync.WaitGroup
+	slowDisk.Go(func() {
+		_ = a.Store.UpdateIdentity(func(*datadir.Identity) { // the marks are saved after this
+			close(syncing)
+			<-synced
+		})
+	})
+	<-syncing
+	slowDisk.Go(func() { a.Meet(b.Side()) })
+	<-a.Store.Marked()
+	early := a.Reason()
+	close(synced)
+	slowDisk.Wait()
+
+	storetest.Equal(t, "the reason before the marks are saved", early, errMarkUnsaved)
+	a.expect(stopped)
 }
 
 // Promises: fork-5, fork-6.
