@@ -52,7 +52,7 @@ type delivery struct {
 	rank rank
 	// writes are those that have none yet.
 	writes []write
-	// apart delivers the lanes that have left the batch.
+	// apart delivers the writes that have left the batch.
 	apart sync.WaitGroup
 	// answered are the callers whose answers are not yet delivered.
 	answered []Caller
@@ -67,16 +67,23 @@ func (d *delivery) part() (parted bool) {
 		if other < 0 {
 			return parted
 		}
-		leaving, own := d.writes[other].lane, &delivery{Path: d.Path, Info: d.Info, rank: d.rank}
+		lane := d.writes[other].lane
+		var leaving []write
 		d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-			if w.lane == leaving {
-				own.writes = append(own.writes, w)
+			if w.lane == lane {
+				leaving = append(leaving, w)
 			}
-			return w.lane == leaving
+			return w.lane == lane
 		})
-		d.apart.Go(func() { own.run(d.opts.Forwarder.Life) })
+		d.deliverApart(leaving)
 		parted = true
 	}
+}
+
+// deliverApart starts a delivery of their own for writes that leave the batch.
+func (d *delivery) deliverApart(writes []write) {
+	own := &delivery{Path: d.Path, Info: d.Info, rank: d.rank, writes: writes}
+	d.apart.Go(func() { own.run(d.opts.Forwarder.Life) })
 }
 
 // run returns once each write has its outcome.

@@ -61,6 +61,11 @@ func (p *piece) discount(entryCost int64) {
 	}
 }
 
+// fullOfSmallWrites reports whether the piece has reached its limit by the number of its writes, and not by their size.
+func (p piece) fullOfSmallWrites() bool {
+	return p.writes+p.entryCost > MaxBatchCost && p.overlay < p.writes/2
+}
+
 // lane is that of all its commands, if it has to wait.
 func (p piece) lane() lane {
 	switch {

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -199,6 +201,42 @@ func TestWritesThatWaitBecomeCheaperWithTheApplier(t *testing.T) {
 		p.window.leave(piece{cost: cost{writes: windowBytes}})
 		synctest.Wait()
 		storetest.Equal(t, "writes that have entered", entered.Load(), burst)
+	})
+}
+
+// slowLog takes a long time over each commit, however many share it. The applier turns out to be quick.
+type slowLog struct {
+	*hop
+	applied atomic.Bool
+}
+
+func (l *slowLog) Propose(_ context.Context, commands []state.Command) ([]state.Result, error) {
+	time.Sleep(1200 * time.Millisecond)
+	l.applied.Store(true)
+	return make([]state.Result, len(commands)), nil
+}
+
+func (l *slowLog) speed() (entry, commit time.Duration) {
+	if l.applied.Load() {
+		return 100 * time.Microsecond, longestWindow
+	}
+	return time.Millisecond, longestWindow
+}
+
+func TestOneBatchOfSmallWritesMayFillTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := &slowLog{hop: new(hop)}
+		p := unshown(log.path(t))
+		p.opts.Upstream, p.opts.Speed = log, log.speed
+		p.accounts[ordinary].small = memory.NewPool(1 << 30).NewAccount()
+		burst := slices.Repeat([]state.Command{storetest.Put(1)}, 8000)
+		r := newRequest(t.Context(), len(burst))
+		r.source = relayed
+		p.submit(r, burst)
+		r.await()
+
+		refused := slices.DeleteFunc(r.outcomes, func(o outcome) bool { return o.Err == nil })
+		storetest.Equal(t, "refused writes", len(refused), 0)
 	})
 }
 

@@ -32,6 +32,10 @@ The window also caps throughput at about 3,200 writes of 1 KB for each commit: 3
 With syncs of 400 ms, over half of 6,000 puts at once were refused. The window held a commit's time of applying, but counted that as 100 ms at most. Letting it follow slow syncs, up to 400 ms, changed nothing: 2,400 to 3,600 were still refused.
 The whole burst had been priced before any of it was applied, at the cost of lone writes, so each commit took about a thousand. Writes that wait now become cheaper with the applier. With both changes none was refused, in three runs. The second was not tried alone.
 
+That test still failed now and then, with 10 to 845 refused after 3.3 s. A batch was cut into pieces of half a window, at first 512 writes, and each piece waited for the commit of the one before.
+So a burst that arrived as one batch had three pieces in its 3 s, while the same burst in several batches filled the window. The pieces of a batch of small writes now wait side by side.
+In simulated time, with commits of 1.2 s, 3,488 of 8,000 were refused before and none after. Large writes still take turns, which leaves half of the window to other clients.
+
 ## Measured
 
 Five replicas on three cores of a busy shared machine, offered 30,000 writes/s, 20,000 reads/s and 30,000 more reads in
