@@ -3,8 +3,11 @@ package backend
 import (
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // churn applies and compacts 200 entries, so the bytes in use stay the same.
@@ -27,12 +30,18 @@ func TestBackupsThatStopReadingCannotGrowTheFileWithoutBound(t *testing.T) {
 	r := newReplica(t, func(l *limits) { l.pinnedBytes, l.sweepBytes = 0, 1<<20 })
 	client := make(stalledWriter)
 	var backups []<-chan error
+	var pinned []*base
 	for range 30 { // 6 MB of writes
 		r.churn()
 		c, err := r.Checkpoint(patient(t))
 		check(t, err)
 		defer c.Release()
+		pinned = append(pinned, c.base)
 		backups = append(backups, inBackground(func() error { _, err := c.WriteTo(client); return err }))
+		// An expired backup lets go on a goroutine of its own, which a loop that never waits for a disk would outrun.
+		waittest.Until(t, "the expired backups let go", func() bool {
+			return !slices.ContainsFunc(pinned, func(b *base) bool { return b.expired.Load() && b.refs.Load() > 0 })
+		})
 	}
 	size, _ := r.Size()
 	close(client)
