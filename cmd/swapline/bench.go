@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +24,7 @@ type benchCommand struct {
 	Step   benchStepCommand   `cmd:"" help:"Raise the load, run by run, to find the highest that is held."`
 	Ramp   benchRampCommand   `cmd:"" help:"Find the most machines of a fleet that are held through a swap."`
 	Wide   benchWideCommand   `cmd:"" help:"Time each feature by itself, beside another server."`
+	Certs  benchCertsCommand  `cmd:"" help:"Make the certificates for a benchmark on several machines."`
 	Merge  benchMergeCommand  `cmd:"" help:"Join the results of copies that shared one load."`
 	Plot   benchPlotCommand   `cmd:"" help:"Plot results side by side."`
 	Worker benchWorkerCommand `cmd:"" hidden:""`
@@ -97,7 +100,7 @@ func announcePhases() func(bench.Progress) {
 		defer mu.Unlock()
 		if p.Phase != last {
 			last = p.Phase
-			fmt.Fprintf(os.Stderr, "%6.1f s  %s\n", time.Since(began).Seconds(), p.Phase)
+			fmt.Fprintf(os.Stderr, "%6.1f s  %s\n", time.Since(began).Seconds(), p)
 		}
 	}
 }
@@ -169,6 +172,29 @@ func (c *benchWideCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return wide.Compare(ctx, os.Stdout, chosen, options, c.Against)
+}
+
+type benchCertsCommand struct {
+	Dir   string   `arg:"" help:"A new directory. Copy it to the same path on every replica and load machine."`
+	Hosts []string `arg:"" help:"The name or address of each replica, as in its URLs."`
+	Users uint16   `default:"1000" help:"How many users get a certificate."`
+}
+
+func (c *benchCertsCommand) Help() string {
+	return "It prints the flags that every replica needs. The replicas share one key, so use these for benchmarks only."
+}
+
+func (c *benchCertsCommand) Run() error {
+	for _, host := range c.Hosts {
+		if strings.ContainsAny(host, ":/,") && net.ParseIP(host) == nil {
+			return fmt.Errorf("%q is not one host's name or address", host)
+		}
+	}
+	flags, err := testbed.WriteCertificates(c.Dir, c.Hosts, int(c.Users))
+	if err == nil {
+		fmt.Println(strings.Join(flags, " "))
+	}
+	return err
 }
 
 type benchMergeCommand struct {

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/record"
@@ -116,28 +114,10 @@ func TestCopiesShareOneLoadAndMerge(t *testing.T) {
 		t.Fatal(err)
 	}
 	o := tiny(t, Outside)
-	o.Endpoints, o.Copies, o.Workers, o.StartAt = c.Endpoints(), 2, 1, time.Now().Unix()+5
+	o.Endpoints, o.Copies, o.Workers = c.Endpoints(), 2, 1
 	o.Victim, o.Outage = followers[0].ClientURL, 4*time.Second
 	o.AwayHook, o.ReturnHook = pauseAndCutOff(t, c, followers[0])
-	parts := make([]*Result, o.Copies)
-	var copies errgroup.Group
-	for i := range parts {
-		own, path := o, filepath.Join(t.TempDir(), "result.json")
-		own.Copy = i
-		copies.Go(func() error {
-			r, err := Run(t.Context(), own)
-			if err == nil {
-				err = r.Save(path)
-			}
-			if err == nil {
-				parts[i], err = Open(path)
-			}
-			return err
-		})
-	}
-	if err := copies.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	parts := runCopies(t, o)
 	whole, err := Merge(parts)
 	requireRight(t, whole, err)
 	if whole.Summary.Installs == 0 || whole.Record.Checked() != parts[0].Record.Checked()+parts[1].Record.Checked() {

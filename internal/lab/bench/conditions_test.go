@@ -19,18 +19,20 @@ func TestAFleetHasTheRealConditionsUnlessItIsPlain(t *testing.T) {
 	const conditions = "encrypted, aged 1, 10 Gbit/s, 2ms, "
 	const plain = "unrelated, aged 0, 0 Gbit/s, 0s, 0 users in 0 racks, "
 	for flags, want := range map[string]string{
-		"kubernetes":                         conditions + "8 users in 0 racks, 1000000 keys, 60 s, 0 read replicas",
-		"kubernetes --machines 500000":       conditions + "8 users in 0 racks, 1000000 keys, 40 s, 0 read replicas",
-		"proxied":                            conditions + "200 users in 200 racks, 750000 keys, 60 s, 0 read replicas",
-		"direct":                             conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 0 read replicas",
-		"direct --fault kill-leader":         conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 1 read replicas",
-		"direct --fault rolling-restart":     conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 1 read replicas",
-		"direct --fault dark-zone":           conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 2 read replicas",
-		"direct-idle":                        conditions + "1000 users in 1000 racks, 1980000 keys, 10 s, 0 read replicas",
-		"many-keys":                          conditions + "8 users in 0 racks, 20000000 keys, 20 s, 0 read replicas",
-		"large-objects --machines 100000":    conditions + "8 users in 0 racks, 343000 keys, 60 s, 0 read replicas",
-		"direct --plain":                     plain + "1980000 keys, 10 s, 1 read replicas",
-		"proxied --endpoints u --fault none": plain + "750000 keys, 10 s, 0 read replicas",
+		"kubernetes":                      conditions + "8 users in 0 racks, 1000000 keys, 60 s, 0 read replicas",
+		"kubernetes --machines 500000":    conditions + "8 users in 0 racks, 1000000 keys, 40 s, 0 read replicas",
+		"proxied":                         conditions + "200 users in 200 racks, 750000 keys, 60 s, 0 read replicas",
+		"direct":                          conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 0 read replicas",
+		"direct --fault kill-leader":      conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 1 read replicas",
+		"direct --fault rolling-restart":  conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 1 read replicas",
+		"direct --fault dark-zone":        conditions + "1000 users in 1000 racks, 1980000 keys, 60 s, 2 read replicas",
+		"direct-idle":                     conditions + "1000 users in 1000 racks, 1980000 keys, 10 s, 0 read replicas",
+		"many-keys":                       conditions + "8 users in 0 racks, 20000000 keys, 20 s, 0 read replicas",
+		"large-objects --machines 100000": conditions + "8 users in 0 racks, 343000 keys, 60 s, 0 read replicas",
+		"direct --plain":                  plain + "1980000 keys, 10 s, 1 read replicas",
+		"proxied --endpoints u --fault none --plain": plain + "750000 keys, 10 s, 0 read replicas",
+		"direct --endpoints a,b,c,d,e --certs . --fault dark-zone --copies 3": "encrypted, aged 1, 0 Gbit/s, 0s, " +
+			"984 users in 984 racks, 1980000 keys, 60 s, 0 read replicas",
 	} {
 		o := mustParse(t, "--workers 8 --scene "+flags).derive()
 		got := fmt.Sprintf("%s, aged %g, %g Gbit/s, %v, %d users in %d racks, %d keys, %s, %d read replicas",

@@ -66,6 +66,9 @@ func (r *run) failLeader(ctx context.Context) error {
 	if err := r.doom(ctx, r.leader); err != nil {
 		return err
 	}
+	if r.Running() {
+		return r.outsideLeaderFailure(ctx)
+	}
 	if err := r.beginOutage(ctx); err != nil {
 		return err
 	}
@@ -86,7 +89,7 @@ func (r *run) darkenZone(ctx context.Context) error {
 		return err
 	}
 	darkness := r.ownDarkness
-	if len(r.Endpoints) > 0 {
+	if r.Running() {
 		darkness = r.outsideDarkness
 	}
 	if err := darkness(ctx); err != nil {
@@ -121,9 +124,13 @@ func (r *run) ownDarkness(ctx context.Context) error {
 func (r *run) rollThrough(ctx context.Context) error {
 	r.result.Timeline.Away = r.now()
 	r.enter(Away)
+	restart := r.drainAndRestart
+	if r.Running() && !r.runsHooks() {
+		restart = r.awaitRestart
+	}
 	for _, replica := range slices.Backward(r.bed.Replicas) {
 		limited, cancel := context.WithTimeout(ctx, r.DrainOver+r.CatchUp)
-		err := r.bed.DrainAndRestart(limited, replica, r.DrainOver)
+		err := restart(limited, replica)
 		if cancel(); err != nil {
 			return err
 		}
@@ -145,9 +152,23 @@ func (r *run) rollThrough(ctx context.Context) error {
 	return nil
 }
 
+// drainAndRestart does what the manual tells an operator to, and waits until the replica serves again.
+func (r *run) drainAndRestart(ctx context.Context, replica *testbed.Replica) error {
+	if err := r.bed.Drain(ctx, replica, r.DrainOver); err != nil {
+		return err
+	}
+	if r.Running() {
+		return r.restartByHooks(ctx, replica)
+	}
+	if err := replica.Node.Terminate(ctx); err != nil {
+		return err
+	}
+	return startAndAwait(ctx, []*cluster.Node{replica.Node})
+}
+
 func (r *run) countStreams(ctx context.Context) error {
 	r.result.WatchStreams = nil
-	for _, voter := range r.bed.Replicas[:r.Replicas] {
+	for _, voter := range r.bed.Replicas[:min(r.Replicas, len(r.bed.Replicas))] {
 		metrics, err := voter.Metrics(ctx)
 		if err != nil {
 			return err

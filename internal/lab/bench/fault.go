@@ -167,7 +167,9 @@ func (r *run) plannedReturn() time.Duration {
 		return 0
 	}
 	at := r.Warmup
-	if r.Fault.Swaps() {
+	if r.Fault == Outside {
+		at += r.Steady + drainTime + r.Outage
+	} else if r.Fault.Swaps() {
 		outage := 1.05 * float64(r.writesToMiss(int64(r.Data))) / r.pace().Writes
 		at += r.Steady + drainTime + time.Duration(outage*float64(time.Second))
 	}
@@ -221,9 +223,14 @@ func (r *run) awaitCatchUp(ctx context.Context) error {
 	return nil
 }
 
+// momentToFail leaves the requests of the steady stretch time to finish.
+func (r *run) momentToFail() time.Duration {
+	return r.now().Truncate(record.SlotLength) + 2*record.SlotLength - killLead
+}
+
 // beginOutage returns at the moment for a replica to fail.
 func (r *run) beginOutage(ctx context.Context) error {
-	if err := r.sleepUntil(ctx, r.now().Truncate(record.SlotLength)+2*record.SlotLength-killLead); err != nil {
+	if err := r.sleepUntil(ctx, r.momentToFail()); err != nil {
 		return err
 	}
 	r.result.Timeline.Away = r.now()

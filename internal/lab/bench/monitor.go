@@ -78,7 +78,11 @@ func (r *run) census(ctx context.Context) []tally {
 	tallies := make([]tally, len(r.bed.Replicas))
 	var group sync.WaitGroup
 	for i, replica := range r.bed.Replicas {
-		if replica.Node == nil || (replica.Node.Running() && !replica.Node.Paused()) {
+		gone := r.Fault.hitsLeader() && r.casualties.has(replica)
+		if replica.Node != nil {
+			gone = !replica.Node.Running() || replica.Node.Paused()
+		}
+		if !gone {
 			group.Go(func() { tallies[i] = count(ctx, replica) })
 		}
 	}

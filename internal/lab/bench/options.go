@@ -45,6 +45,11 @@ func (f Fault) hitsReplica() bool {
 	return f != NoFault && f != Reconnect && f != Overload && f != PowerCut && f != RollingRestart
 }
 
+// madeOutside reports whether hooks or somebody else can make the fault in a running cluster.
+func (f Fault) madeOutside() bool {
+	return f == Outside || f == KillLeader || f == SilenceLeader || f == DarkZone || f == RollingRestart
+}
+
 func (f Fault) hitsLeader() bool {
 	_, atLeader := parseBlow(f)
 	return atLeader
@@ -65,8 +70,8 @@ type Script struct {
 	Defragment bool          `group:"Course" help:"Ask the replica to defragment its file the moment that it is back."`
 	WholeFiles bool          `group:"Course" help:"The returning replica takes no record from its old file, as if its disk were empty."`
 	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor,hang-leader" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
-	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that takes the replica at $VICTIM away."`
-	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"For --fault outside: a shell command that brings it back."`
+	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"A shell command to take $VICTIM away."`
+	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"A shell command that brings it back."`
 	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark or an overload lasts."`
 	Overload   float64       `group:"Course" default:"2" help:"For --fault overload: what the reads, writes and keep-alives are multiplied by."`
 	DrainOver  time.Duration `group:"Course" default:"10s" help:"For --fault rolling-restart: the time over which each replica moves its clients."`
@@ -78,9 +83,9 @@ type Generator struct {
 	LoadCPUs testbed.CPUs `group:"Load generator" name:"load-cpus" placeholder:"20-31" help:"Processors for the workers."`
 	Copies   int          `group:"Load generator" default:"1" help:"How many copies of this command share the load."`
 	Copy     int          `group:"Load generator" help:"Which of them this is, from 0. Copy 0 compacts, monitors and runs the hooks."`
-	StartAt  int64        `group:"Load generator" placeholder:"UNIX-SECONDS" help:"When every copy starts its traffic. Leave time to load and connect."`
+	StartAt  int64        `group:"Load generator" placeholder:"UNIX-SECONDS" help:"When to start the traffic."`
 	SkipLoad bool         `group:"Load generator" help:"The running cluster already holds the data."`
-	LoadOnly bool         `group:"Load generator" help:"Load this copy's share of the data, and stop."`
+	LoadOnly bool         `group:"Load generator" help:"Load and age the data, and stop."`
 
 	// Worker is the command that calls fleet.Work. Without one the load runs in
 	// this process.
@@ -134,7 +139,7 @@ func (o Options) check() error {
 	if err := o.Load.check(); err != nil {
 		return err
 	}
-	running := len(o.Endpoints) > 0
+	running := o.Running()
 	switch {
 	case o.Machines < 1 || o.Data < 1 || o.Scale <= 0 || o.Steady <= 0 || o.Replicas < 1:
 		return errors.New("--machines, --data, --scale, --steady and --replicas must be above zero")
@@ -144,8 +149,12 @@ func (o Options) check() error {
 		return errors.New("rates, counts and times cannot be negative")
 	case o.Fault == Overload && (!(o.Overload >= 1) || math.IsInf(o.Overload, 0)):
 		return errors.New("--overload must be a number from 1 up")
-	case o.Users < 0 || o.Users > 0 && (!o.Auth || running):
-		return errors.New("--users is a count, and needs --auth on a cluster that the benchmark starts")
+	case running && o.ClientCerts && o.Certs == "":
+		return errors.New("the real conditions need --certs, from 'swapline bench certs'; --plain leaves them out")
+	case o.Certs != "" && (!running || o.CACert != "" || o.User != ""):
+		return errors.New("--certs needs --endpoints, and takes the place of --cacert and --user")
+	case o.Users < 0 || o.Users > 0 && (!o.Auth || running && !o.ClientCerts):
+		return errors.New("--users is a count, and needs --auth. With --endpoints it needs --client-certs too")
 	case o.ClientCerts && (!o.TLS || o.Users == 0 || o.Racks > 0):
 		return errors.New("--client-certs needs --tls, --auth and --users, and chooses --racks itself")
 	case !(o.Link >= 0) || math.IsInf(o.Link, 0):
@@ -158,18 +167,15 @@ func (o Options) check() error {
 		return errors.New("--audience and --herd need --broadcasts")
 	case running && (o.Memory > 0 || o.RoundTrip > 0 || o.Mishap.happens()):
 		return errors.New("--memory, --round-trip and --mishap act on a cluster that the benchmark starts; with --endpoints, turn them off and set that up yourself")
-	case o.Age > 0 && o.Copies > 1 && !o.SkipLoad:
-		return errors.New("--age needs a single loader: run --load-only without --copies first, and then add --skip-load")
 	case o.Copy < 0 || o.Copy >= o.Copies:
 		return errors.New("--copy counts from 0 and must be below --copies")
 	case !running && (o.Copies > 1 || o.SkipLoad || o.LoadOnly):
 		return errors.New("--copies, --skip-load and --load-only need --endpoints")
 	case o.LoadOnly:
 		return nil
-	case o.Copies > 1 && o.StartAt == 0:
-		return errors.New("--copies needs --start-at, the same for every copy")
-	case running && o.Fault != Outside && o.Fault != DarkZone && o.Fault != NoFault && o.Fault != Reconnect && o.Fault != Overload:
-		return errors.New("with --endpoints, use --fault outside, dark-zone, reconnect, overload or none")
+	case running && !o.Fault.madeOutside() && o.Fault != NoFault && o.Fault != Reconnect && o.Fault != Overload:
+		return errors.New("with --endpoints, use --fault outside, kill-leader, silence-leader, dark-zone, " +
+			"rolling-restart, reconnect, overload or none")
 	case o.Fault == DarkZone && (o.Replicas != fullSet || running && len(o.Monitored()) < fullSet):
 		return errors.New("--fault dark-zone needs five replicas")
 	case !running && (o.Fault.hitsReplica() || o.Fault == RollingRestart) && o.Replicas < 3:
@@ -180,8 +186,10 @@ func (o Options) check() error {
 		return errors.New("--mishap needs five replicas, and --fault pause or partition")
 	case o.LinkRate != 0 && o.Fault != Partition:
 		return errors.New("--link-rate needs --fault partition")
-	case (o.AwayHook == "") != (o.ReturnHook == "") || (o.AwayHook != "" && o.Fault != Outside):
-		return errors.New("--away-hook and --return-hook go together, with --fault outside")
+	case (o.AwayHook == "") != (o.ReturnHook == ""):
+		return errors.New("--away-hook and --return-hook go together")
+	case o.AwayHook != "" && o.Fault != Outside && (!running || !o.Fault.madeOutside()):
+		return errors.New("hooks need --fault outside, or --endpoints and a fault that takes replicas away")
 	}
 	return nil
 }
@@ -196,7 +204,7 @@ func (o Options) retention() int {
 
 // readReplicas is at least enough of them to keep within MostConnections while the victims are away.
 func (o Options) readReplicas() int {
-	if o.MostConnections == 0 || !o.Fault.hitsReplica() && o.Fault != RollingRestart {
+	if o.MostConnections == 0 || o.Running() || !o.Fault.hitsReplica() && o.Fault != RollingRestart {
 		return o.ReadReplicas
 	}
 	away := 1
@@ -226,8 +234,9 @@ func (o Options) certifiedUsers() int {
 	if !o.ClientCerts {
 		return 0
 	}
-	workers := o.placement().Shards
-	most := min(o.Users, o.connections()/(o.Replicas+o.readReplicas()))
+	workers := o.placement().Shards * o.Copies
+	endpoints := cmp.Or(len(o.Endpoints), o.Replicas+o.readReplicas())
+	most := min(o.Users, o.connections()/endpoints)
 	return max(most/workers, 1) * workers
 }
 

@@ -112,7 +112,7 @@ func newResult(o Options) *Result {
 		Staging: o.Staging, Mishap: o.Mishap,
 		Setup: Setup{
 			Cores: runtime.NumCPU(), ServerCores: len(o.ServerCPUs.List), Workers: o.placement().Shards,
-			TLS: o.TLS || o.CACert != "", Auth: o.Auth || o.User != "",
+			TLS: o.TLS || o.CACert != "" || o.Certs != "", Auth: o.Auth || o.User != "",
 			CertifiedUsers: o.certifiedUsers(), Link: o.Link, RoundTrip: o.RoundTrip,
 		},
 	}
@@ -164,6 +164,7 @@ func Merge(parts []*Result) (*Result, error) {
 			return nil, fmt.Errorf("copy %d stopped after %v, but the run lasted %v", i, part.Timeline.End, whole.Timeline.End)
 		}
 		whole.Record.Merge(part.Record)
+		whole.Broken = cmp.Or(whole.Broken, part.Broken)
 		whole.Setup.Workers += part.Setup.Workers
 	}
 	whole.Summary = summarize(&whole)

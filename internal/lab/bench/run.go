@@ -68,6 +68,14 @@ type Progress struct {
 	Victim  *testbed.Replica
 }
 
+// String names the victim in advance, for whoever takes it away by hand.
+func (p Progress) String() string {
+	if p.Phase == Steady && p.Victim != nil {
+		return fmt.Sprintf("%s; the victim is %s", p.Phase, p.Victim.Name)
+	}
+	return string(p.Phase)
+}
+
 // run is one run in progress.
 type run struct {
 	Options
@@ -75,6 +83,8 @@ type run struct {
 	fleet          *fleet.Fleet
 	leader, victim *testbed.Replica
 	casualties     casualties
+	leaderAway     bool                         // a hook has taken it away
+	firstProcesses map[*testbed.Replica]float64 // when each was started, in a running cluster
 	start          time.Time
 	background     sync.WaitGroup // what runs beside the script
 	result         *Result
@@ -95,6 +105,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	if err == nil {
 		err = r.measure(ctx)
+		err = errors.Join(err, r.bringLeaderBack(ctx))
 	}
 	if err != nil && r.bed != nil {
 		err = errors.Join(err, r.bed.Crashed())
@@ -133,14 +144,17 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		}
 	}
 	r.enter(Starting)
-	freshStart := len(r.Endpoints) == 0 && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
+	freshStart := !r.Running() && (r.Data >= freshStartAbove || r.Staging.scene().flags != "")
 	if freshStart {
 		settings.Retention = loadRetention
 	}
 	if r.bed, err = testbed.Open(ctx, r.Options.Options, settings); err != nil {
 		return err
 	}
-	if err := r.fill(ctx); err != nil || r.LoadOnly {
+	if r.Running() {
+		return r.prepareRunning(ctx)
+	}
+	if err := r.fill(ctx); err != nil {
 		return err
 	}
 	if freshStart {
@@ -164,6 +178,52 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	return r.join(ctx)
 }
 
+// prepareRunning has every copy load its share of the data. Copy 0 then does the rest, while the others wait.
+func (r *run) prepareRunning(ctx context.Context) error {
+	if err := r.checkLayout(ctx); err != nil {
+		return err
+	}
+	if !r.SkipLoad {
+		if err := r.loadShare(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := r.meet(ctx, "loaded"); err != nil {
+		return err
+	}
+	if r.Copy == 0 {
+		if err := r.completeRunning(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := r.meet(ctx, "prepared"); err != nil || r.LoadOnly {
+		return err
+	}
+	if err := r.bed.AwaitLevel(ctx); err != nil {
+		return err
+	}
+	return r.join(ctx)
+}
+
+// completeRunning gives the loaded data its age, its users and its history.
+func (r *run) completeRunning(ctx context.Context) error {
+	if !r.SkipLoad {
+		if err := r.age(ctx); err != nil {
+			return err
+		}
+		if _, err := r.bed.Admin.Put(ctx, layoutKey, r.layout()); err != nil {
+			return err
+		}
+	}
+	if err := r.bed.Complete(ctx); err != nil || r.LoadOnly || r.Age == 0 {
+		return err
+	}
+	if err := r.dropHistory(ctx); err != nil { // that of an earlier run
+		return err
+	}
+	return r.replayHistory(ctx)
+}
+
 func (r *run) settings() testbed.Settings {
 	how, _ := r.result.leaderBlow()
 	return testbed.Settings{
@@ -181,9 +241,6 @@ func (r *run) settings() testbed.Settings {
 
 // fill gives the store whatever it still lacks of its data and its history.
 func (r *run) fill(ctx context.Context) error {
-	if r.SkipLoad {
-		return nil
-	}
 	if r.Prepared == "" {
 		if err := r.load(ctx); err != nil {
 			return err
@@ -194,6 +251,14 @@ func (r *run) fill(ctx context.Context) error {
 
 // load writes the data, and ages it.
 func (r *run) load(ctx context.Context) error {
+	if err := r.loadShare(ctx); err != nil {
+		return err
+	}
+	return r.age(ctx)
+}
+
+// loadShare writes this copy's part of the data.
+func (r *run) loadShare(ctx context.Context) error {
 	r.enter(Loading)
 	data, began := r.dataset(), time.Now()
 	var loaded atomic.Int64
@@ -201,10 +266,7 @@ func (r *run) load(ctx context.Context) error {
 		r.notify(Loading, float64(loaded.Add(int64(keys)))*float64(r.Copies)/float64(data.Keys()))
 	})
 	r.result.Setup.Load = time.Since(began)
-	if err != nil || r.Age == 0 {
-		return err
-	}
-	return r.age(ctx)
+	return err
 }
 
 func (r *run) join(ctx context.Context) (err error) {
@@ -221,6 +283,11 @@ func (r *run) join(ctx context.Context) (err error) {
 func (r *run) measure(ctx context.Context) (err error) {
 	if err := r.cast(ctx); err != nil {
 		return err
+	}
+	if r.Running() && r.Fault == RollingRestart {
+		if err := r.noteProcesses(ctx); err != nil {
+			return err
+		}
 	}
 	if r.Watches > 0 {
 		if err := r.fleet.AddWatches(ctx, r.victim.Endpoint, r.Watches); err != nil {
@@ -247,6 +314,9 @@ func (r *run) measure(ctx context.Context) (err error) {
 	stolen := stolenSeconds()
 	_, relayErr := r.relayUsage() // which starts its count afresh
 	broken := r.follow(script)
+	if broken == nil {
+		broken = r.awaitOthers(script)
+	}
 	if relayErr == nil {
 		r.result.Relay, relayErr = r.relayUsage()
 	}
@@ -274,15 +344,19 @@ func (r *run) measure(ctx context.Context) (err error) {
 
 // startTraffic returns at the moment that the traffic starts.
 func (r *run) startTraffic(ctx context.Context) error {
-	now := time.Now()
-	r.start = now.Add(startDelay)
-	if r.StartAt != 0 {
-		wait := time.Unix(r.StartAt, 0).Sub(now)
-		if wait < startDelay {
-			return fmt.Errorf("this copy was ready %v too late for --start-at", (startDelay - wait).Round(time.Millisecond))
-		}
-		r.start = now.Add(wait)
+	at, err := r.meet(ctx, "connected")
+	if err != nil {
+		return err
 	}
+	allowed := mostLateness
+	if r.StartAt != 0 {
+		at, allowed = time.Unix(r.StartAt, 0), 0
+	}
+	now := time.Now()
+	if late := now.Sub(at); late > allowed {
+		return fmt.Errorf("this copy was ready %v too late: check --start-at and the clocks", late.Round(time.Millisecond))
+	}
+	r.start = now.Add(at.Sub(now)) // on the monotonic clock
 	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn(), Bystander: r.Copy == 0 && max(r.connections(), r.Readers) >= leastCrowd}
 	if r.Profiles != "" {
 		plan.Profile = r.profilePath("worker")
@@ -319,6 +393,14 @@ func (r *run) follow(ctx context.Context) error {
 	}
 	r.enter(Settling)
 	return r.sleepUntil(ctx, r.now()+r.Settle)
+}
+
+// awaitOthers keeps this copy's traffic going until every copy's script is over.
+func (r *run) awaitOthers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lastMeeting)
+	defer cancel()
+	_, err := r.meet(ctx, "ended")
+	return err
 }
 
 // now is the time since the traffic started.

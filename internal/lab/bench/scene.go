@@ -32,7 +32,9 @@ const (
 	fleetFlags = "machines=250000 rated-for=250000 page=500 steady=10s catch-up=1m "
 	// realFlags are the conditions in which users run a fleet.
 	realFlags = "tls=true auth=true client-certs=true users=1000 values=encrypted age=1 " +
-		"history=1m history-room=4GB link=10 round-trip=2ms "
+		"history=1m history-room=4GB "
+	// networkFlags are added to those, unless the cluster is running already and has a network of its own.
+	networkFlags = "link=10 round-trip=2ms"
 	// kubernetesFlags lack only the objects.
 	kubernetesFlags = fleetFlags + "connections=40 observers=5 small-groups=2500 skew=0.7 keep-alives=0 " +
 		"writes=40000 small-writes=25000 wave-writes=15000 compare=true reads=20000 serializable=0 scans=2 "
@@ -113,6 +115,7 @@ type Staging struct {
 func (*Staging) BeforeResolve(parsed *kong.Context) error {
 	var chosen Staging
 	var fault Fault
+	var running bool
 	for _, flag := range parsed.Flags() {
 		switch flag.Name {
 		case "scene":
@@ -120,12 +123,10 @@ func (*Staging) BeforeResolve(parsed *kong.Context) error {
 		case "fault":
 			fault, _ = parsed.FlagValue(flag).(Fault)
 		case "plain":
-			plain, _ := parsed.FlagValue(flag).(bool)
-			chosen.Plain = chosen.Plain || plain
+			chosen.Plain, _ = parsed.FlagValue(flag).(bool)
 		case "endpoints":
 			endpoints, _ := parsed.FlagValue(flag).([]string)
-			// Most of the conditions are for a cluster that the benchmark starts.
-			chosen.Plain = chosen.Plain || len(endpoints) > 0
+			running = len(endpoints) > 0
 		case "size":
 			chosen.Size, _ = parsed.FlagValue(flag).(float64)
 		}
@@ -140,7 +141,7 @@ func (*Staging) BeforeResolve(parsed *kong.Context) error {
 		}
 		return fmt.Errorf("--scene must be one of %s", strings.Join(names, ", "))
 	}
-	values := chosen.values(fault)
+	values := chosen.values(fault, running)
 	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		value := values[flag.Name]
 		if full := cmp.Or(value, flag.Default); full != "" && slices.Contains(scaledFlags, flag.Name) {
@@ -163,7 +164,7 @@ func (s Staging) scene() scene {
 }
 
 // values gives each flag the last value that any of its sources has.
-func (s Staging) values(fault Fault) map[string]string {
+func (s Staging) values(fault Fault, running bool) map[string]string {
 	chosen := s.scene()
 	sources := []string{chosen.flags}
 	if s.Size < 1 {
@@ -172,6 +173,9 @@ func (s Staging) values(fault Fault) map[string]string {
 	sources = append(sources, faultFlags[fault])
 	if !s.Plain {
 		sources = append(sources, chosen.real)
+	}
+	if !s.Plain && chosen.real != "" && !running {
+		sources = append(sources, networkFlags)
 	}
 	if !s.Plain && fault.Swaps() {
 		sources = append(sources, chosen.inSwap)

@@ -40,7 +40,7 @@ func TestEverySceneIsMadeOfRealFlags(t *testing.T) {
 		}
 	}
 	for _, scene := range scenes {
-		for name := range (Staging{Scene: scene.name, Size: 0.5}).values(Pause) {
+		for name := range (Staging{Scene: scene.name, Size: 0.5}).values(Pause, false) {
 			if !known[name] {
 				t.Errorf("%s sets --%s, which does not exist", scene.name, name)
 			}
@@ -79,6 +79,8 @@ func TestSenselessScenesAreRefused(t *testing.T) {
 		"--client-certs":                   "needs --tls",
 		"--small-bytes 10":                 "--small-bytes must be",
 		"--scene cloud --endpoints u":      "--round-trip",
+		"--scene direct --endpoints u":     "need --certs",
+		"--certs .":                        "needs --endpoints",
 	} {
 		if _, err := parse(flags); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s gives %v", flags, err)

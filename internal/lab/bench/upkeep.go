@@ -33,6 +33,9 @@ type Aged struct {
 
 // age overwrites and compacts, so that the file is laid out as after long use.
 func (r *run) age(ctx context.Context) error {
+	if r.Age == 0 {
+		return nil
+	}
 	r.enter(Ageing)
 	data, random := r.dataset(), rand.New(rand.NewPCG(r.Seed, 0))
 	began, aged := time.Now(), &r.result.Setup.Ageing
@@ -45,17 +48,33 @@ func (r *run) age(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_, err = r.bed.Admin.Compact(ctx, status.Header.GetRevision(), clientv3.WithCompactPhysical())
-		if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
-			return fmt.Errorf("compact while ageing: %w", err)
+		if err := r.compactAndClean(ctx, status.Header.GetRevision()); err != nil {
+			return err
 		}
-		r.awaitCleaning(ctx)
 		sizes = append(sizes, float64(status.DbSize))
 		last := len(sizes) - 1
 		aged.Times += ageingRound
 		aged.Settled = last >= settledRounds && sizes[last] < sizes[last-settledRounds]*(1+settledGrowth)
 	}
 	aged.Took = time.Since(began)
+	return nil
+}
+
+// dropHistory compacts all that has been written.
+func (r *run) dropHistory(ctx context.Context) error {
+	now, err := r.bed.Admin.Get(ctx, dataset.Prefix)
+	if err != nil {
+		return err
+	}
+	return r.compactAndClean(ctx, now.Header.Revision)
+}
+
+func (r *run) compactAndClean(ctx context.Context, revision int64) error {
+	_, err := r.bed.Admin.Compact(ctx, revision, clientv3.WithCompactPhysical())
+	if err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+		return fmt.Errorf("compact before the traffic: %w", err)
+	}
+	r.awaitCleaning(ctx)
 	return nil
 }
 

@@ -16,17 +16,25 @@ import (
 	"time"
 )
 
-// certificates is one self-signed certificate. Every node presents it, as server and as
-// peer. It is its own authority, and that of the clients.
-type certificates struct {
-	certFile, keyFile string
-	roots             *x509.CertPool
-	authority         *x509.Certificate
-	key               *ecdsa.PrivateKey
+// A CertificateDir holds the files of an Authority.
+type CertificateDir string
 
-	// With Options.MutualTLS, these have the certificate of the user root.
-	rootFile string
-	root     []tls.Certificate
+// CertFile is what servers show, and what servers and clients trust.
+func (d CertificateDir) CertFile() string { return filepath.Join(string(d), "cert.pem") }
+
+// RootFile has the certificate and key of the user root.
+func (d CertificateDir) RootFile() string { return filepath.Join(string(d), "root.pem") }
+
+func (d CertificateDir) keyFile() string { return filepath.Join(string(d), "key.pem") }
+
+// Authority is one self-signed certificate. Every node presents it, as server and as
+// peer. It is its own authority, and that of the clients.
+type Authority struct {
+	dir       CertificateDir
+	roots     *x509.CertPool
+	authority *x509.Certificate
+	key       *ecdsa.PrivateKey
+	root      []tls.Certificate // that user's, if clients show certificates
 }
 
 // CAFile is the file that clients should trust, or "" without TLS.
@@ -34,33 +42,41 @@ func (c *Cluster) CAFile() string {
 	if c.certs == nil {
 		return ""
 	}
-	return c.certs.certFile
+	return c.certs.dir.CertFile()
 }
 
 // RootCertFile has the certificate and key of the user root, or is "" without Options.MutualTLS.
 func (c *Cluster) RootCertFile() string {
-	if c.certs == nil {
+	if c.certs == nil || c.certs.root == nil {
 		return ""
 	}
-	return c.certs.rootFile
+	return c.certs.dir.RootFile()
 }
 
-// Certify writes a certificate that names a user, and its key, to one file. It needs Options.TLS.
-func (c *Cluster) Certify(user, path string) error { return c.certs.certify(user, path) }
+// Authority is nil without Options.TLS.
+func (c *Cluster) Authority() *Authority { return c.certs }
 
-func makeCertificates(options Options) (*certificates, error) {
-	c := &certificates{
-		certFile:  filepath.Join(options.Dir, "cert.pem"),
-		keyFile:   filepath.Join(options.Dir, "key.pem"),
-		roots:     x509.NewCertPool(),
-		authority: newTemplate("swapline-lab"),
+func makeCertificates(options Options) (*Authority, error) {
+	hosts := []string{"127.0.0.1"}
+	for _, host := range options.Hosts {
+		hosts = append(hosts, host.Address.String())
 	}
+	return NewAuthority(CertificateDir(options.Dir), hosts, options.MutualTLS)
+}
+
+// NewAuthority writes a certificate for the hosts, which are names or addresses.
+// With mutual, clients must show one too.
+func NewAuthority(dir CertificateDir, hosts []string, mutual bool) (*Authority, error) {
+	c := &Authority{dir: dir, roots: x509.NewCertPool(), authority: newTemplate("swapline-lab")}
 	c.authority.IsCA = true
 	c.authority.KeyUsage |= x509.KeyUsageCertSign
 	c.authority.ExtKeyUsage = append(c.authority.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	c.authority.IPAddresses = []net.IP{net.IPv4(127, 0, 0, 1)}
-	for _, host := range options.Hosts {
-		c.authority.IPAddresses = append(c.authority.IPAddresses, host.Address.AsSlice())
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			c.authority.IPAddresses = append(c.authority.IPAddresses, address)
+		} else {
+			c.authority.DNSNames = append(c.authority.DNSNames, host)
+		}
 	}
 	var err error
 	if c.key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
@@ -71,15 +87,14 @@ func makeCertificates(options Options) (*certificates, error) {
 		return nil, err
 	}
 	c.roots.AppendCertsFromPEM(certPEM)
-	err = errors.Join(os.WriteFile(c.certFile, certPEM, 0o600), os.WriteFile(c.keyFile, keyPEM, 0o600))
-	if err != nil || !options.MutualTLS {
+	err = errors.Join(os.WriteFile(dir.CertFile(), certPEM, 0o600), os.WriteFile(dir.keyFile(), keyPEM, 0o600))
+	if err != nil || !mutual {
 		return c, err
 	}
-	c.rootFile = filepath.Join(options.Dir, "root.pem")
-	if err := c.certify("root", c.rootFile); err != nil {
+	if err := c.Certify("root", dir.RootFile()); err != nil {
 		return nil, err
 	}
-	root, err := tls.LoadX509KeyPair(c.rootFile, c.rootFile)
+	root, err := tls.LoadX509KeyPair(dir.RootFile(), dir.RootFile())
 	c.root = []tls.Certificate{root}
 	return c, err
 }
@@ -95,7 +110,8 @@ func newTemplate(name string) *x509.Certificate {
 	}
 }
 
-func (c *certificates) certify(user, path string) error {
+// Certify writes a certificate that names a user, and its key, to one file.
+func (c *Authority) Certify(user, path string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -107,7 +123,7 @@ func (c *certificates) certify(user, path string) error {
 	return os.WriteFile(path, slices.Concat(certPEM, keyPEM), 0o600)
 }
 
-func (c *certificates) sign(template *x509.Certificate, key *ecdsa.PrivateKey) (certPEM, keyPEM []byte, _ error) {
+func (c *Authority) sign(template *x509.Certificate, key *ecdsa.PrivateKey) (certPEM, keyPEM []byte, _ error) {
 	certDER, certErr := x509.CreateCertificate(rand.Reader, template, c.authority, key.Public(), c.key)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	certPEM = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER})
@@ -115,17 +131,19 @@ func (c *certificates) sign(template *x509.Certificate, key *ecdsa.PrivateKey) (
 	return certPEM, keyPEM, errors.Join(certErr, keyErr)
 }
 
-func (c *certificates) flags() []string {
+// Flags are those of a server that uses the authority, which may be nil.
+func (c *Authority) Flags() []string {
 	if c == nil {
 		return nil
 	}
+	certFile, keyFile := c.dir.CertFile(), c.dir.keyFile()
 	flags := []string{
-		"--cert-file=" + c.certFile, "--key-file=" + c.keyFile,
-		"--peer-cert-file=" + c.certFile, "--peer-key-file=" + c.keyFile,
-		"--peer-trusted-ca-file=" + c.certFile, "--peer-client-cert-auth",
+		"--cert-file=" + certFile, "--key-file=" + keyFile,
+		"--peer-cert-file=" + certFile, "--peer-key-file=" + keyFile,
+		"--peer-trusted-ca-file=" + certFile, "--peer-client-cert-auth",
 	}
-	if c.rootFile != "" {
-		flags = append(flags, "--trusted-ca-file="+c.certFile, "--client-cert-auth")
+	if c.root != nil {
+		flags = append(flags, "--trusted-ca-file="+certFile, "--client-cert-auth")
 		flags = append(flags, "--peer-cert-allowed-cn="+c.authority.Subject.CommonName) // so that no client passes for a peer
 	}
 	return flags

@@ -72,7 +72,7 @@ type Cluster struct {
 	token   string
 	ports   portPool
 	network *network
-	certs   *certificates // nil without TLS
+	certs   *Authority // nil without TLS
 	http    *http.Client
 
 	mu    sync.Mutex

@@ -90,7 +90,7 @@ func (n *Node) Flags() []string {
 	n.mu.Lock()
 	join := n.joinFlags
 	n.mu.Unlock()
-	return slices.Concat(own, join, n.cluster.certs.flags(), options.Flags, forNode(options.NodeFlags, n))
+	return slices.Concat(own, join, n.cluster.certs.Flags(), options.Flags, forNode(options.NodeFlags, n))
 }
 
 func (n *Node) setJoinFlags(flags []string) {

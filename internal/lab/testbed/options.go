@@ -32,14 +32,18 @@ type Options struct {
 
 	Endpoints []string `group:"Running cluster" placeholder:"URL" help:"Drive these client URLs instead of starting a cluster. Writes under /bench/ and compacts the store's history."`
 	Monitor   []string `group:"Running cluster" placeholder:"URL" help:"The replicas whose leader, installs, CPU and memory to follow. The default is the endpoints."`
+	Certs     string   `group:"Running cluster" type:"existingdir" placeholder:"DIR" help:"What 'bench certs' made."`
 	CACert    string   `group:"Running cluster" name:"cacert" type:"existingfile" help:"The authority of the servers' certificates."`
 	User      string   `group:"Running cluster" env:"SWAPLINE_BENCH_USER" placeholder:"NAME:PASSWORD" help:"An administrator, if authentication is on."`
 }
 
+// Running reports whether the servers are there already.
+func (o Options) Running() bool { return len(o.Endpoints) > 0 }
+
 // System is what reports call the servers.
 func (o Options) System() string {
 	switch words := strings.Fields(o.Server); {
-	case len(o.Endpoints) > 0:
+	case o.Running():
 		return "running cluster"
 	case len(words) > 0:
 		return filepath.Base(words[0])

@@ -17,6 +17,7 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/dataset"
 )
 
 // quickReconnect notices a restarted replica without gRPC's second of backoff.
@@ -67,6 +68,20 @@ func (r *Replica) Status(ctx context.Context) (*pb.StatusResponse, error) {
 // Metrics scrapes the replica.
 func (r *Replica) Metrics(ctx context.Context) (cluster.Metrics, error) {
 	return cluster.Scrape(ctx, r.http, r.Endpoint)
+}
+
+// StartedAt is when the replica's process was started, in seconds by its own clock.
+func (r *Replica) StartedAt(ctx context.Context) (float64, error) {
+	metrics, err := r.Metrics(ctx)
+	return metrics["process_start_time_seconds"], err
+}
+
+// Serves reports whether the replica answers a linearizable read.
+func (r *Replica) Serves(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
+	defer cancel()
+	_, err := r.Client.Get(ctx, dataset.Prefix)
+	return err == nil
 }
 
 // Profile records where the replica's CPU time goes, for whole seconds. It needs Settings.Profiles.

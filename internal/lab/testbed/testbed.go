@@ -68,7 +68,7 @@ type Testbed struct {
 func Open(ctx context.Context, options Options, settings Settings) (*Testbed, error) {
 	t := &Testbed{options: options, settings: settings}
 	open := t.start
-	if len(options.Endpoints) > 0 {
+	if options.Running() {
 		open = t.find
 	}
 	if err := open(ctx); err != nil {
@@ -188,6 +188,11 @@ func (t *Testbed) find(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	t.Target = client.Target{Endpoints: t.options.Endpoints, CAFile: t.options.CACert}
+	if t.options.Certs != "" {
+		if err := t.useCertificates(cluster.CertificateDir(t.options.Certs)); err != nil {
+			return err
+		}
+	}
 	if t.options.User != "" {
 		name, password, _ := strings.Cut(t.options.User, ":")
 		token, err := t.logIn(ctx, name, password)
@@ -200,7 +205,11 @@ func (t *Testbed) find(ctx context.Context) error {
 		return err
 	}
 	for _, r := range t.Replicas {
-		if _, err := r.Status(ctx); err != nil {
+		err := cluster.Poll(ctx, func() error { // it may have only just been started
+			_, err := r.Status(ctx)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -265,11 +274,11 @@ func (t *Testbed) Restart(ctx context.Context, retention int) (time.Duration, er
 // Complete adds the read replicas, the authentication and the distance that the options ask
 // for. It comes after loading, which they would only slow down.
 func (t *Testbed) Complete(ctx context.Context) error {
-	if t.Cluster == nil {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	if t.Cluster == nil {
+		return t.admitCertifiedUsers(ctx)
+	}
 	for range t.options.ReadReplicas {
 		if _, err := t.Cluster.AddReadReplica(); err != nil {
 			return err

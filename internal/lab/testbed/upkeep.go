@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"debug/buildinfo"
 	"errors"
@@ -42,25 +43,20 @@ func (t *Testbed) HangDisk(r *Replica) error {
 	return os.MkdirAll(filepath.Join(t.troubleDir(r.Node.Index), string(trouble.HungDisk)), 0o700)
 }
 
-// DrainAndRestart does what the manual tells an operator to, and waits until the replica serves again.
-func (t *Testbed) DrainAndRestart(ctx context.Context, r *Replica, over time.Duration) error {
+// Drain moves a replica's clients away, and waits until it is safe to stop.
+func (t *Testbed) Drain(ctx context.Context, r *Replica, over time.Duration) error {
 	command, err := ServerCommand(t.options.Server)
 	if err != nil {
 		return err
 	}
 	drain := exec.CommandContext(ctx, command[0], "drain", r.Endpoint, "--over", over.String())
-	drain.Env = append(os.Environ(), "SWAPLINE_CACERT="+t.Target.CAFile, "SWAPLINE_USER="+t.rootLogin)
+	login := cmp.Or(t.rootLogin, t.options.User)
+	drain.Env = append(os.Environ(), "SWAPLINE_CACERT="+t.Target.CAFile, "SWAPLINE_USER="+login)
 	if t.Target.CertFile != "" {
 		drain.Args = append(drain.Args, "--cert", t.Target.CertFile, "--key", t.Target.CertFile)
 	}
 	if output, err := drain.CombinedOutput(); err != nil {
 		return fmt.Errorf("drain %s: %w: %s", r.Name, err, output)
 	}
-	if err := r.Node.Terminate(ctx); err != nil {
-		return err
-	}
-	if err := r.Node.Start(); err != nil {
-		return err
-	}
-	return r.Node.WaitHealthy(ctx)
+	return nil
 }

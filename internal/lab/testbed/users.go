@@ -5,12 +5,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swapline/swapline/internal/lab/client"
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/dataset"
 )
 
@@ -23,10 +26,48 @@ type Roles struct {
 	Own    func(user int) string // a prefix for each
 }
 
-// enableCertifiedUsers gives each user a certificate, a role of its own and the common role.
-func (t *Testbed) enableCertifiedUsers(ctx context.Context) error {
+// WriteCertificates makes all that a cluster on those hosts and its load need for mutual TLS.
+// It returns the flags for each replica.
+func WriteCertificates(dir string, hosts []string, users int) (flags []string, _ error) {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	authority, err := cluster.NewAuthority(cluster.CertificateDir(dir), hosts, true)
+	if err != nil {
+		return nil, err
+	}
+	return authority.Flags(), certify(authority, client.CertifiedUsers{Count: users, Dir: dir})
+}
+
+func certify(authority *cluster.Authority, users client.CertifiedUsers) error {
+	for number := range users.Count {
+		if err := authority.Certify(users.Name(number), users.File(number)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// useCertificates reaches a running cluster with what WriteCertificates made.
+func (t *Testbed) useCertificates(dir cluster.CertificateDir) error {
+	t.Target.CAFile, t.Target.CertFile = dir.CertFile(), dir.RootFile()
+	if !t.options.ClientCerts {
+		return nil
+	}
+	t.Certified = client.CertifiedUsers{Count: t.options.Users, Dir: string(dir)}
+	if _, err := os.Stat(t.Certified.File(t.Certified.Count - 1)); err != nil {
+		return fmt.Errorf("the load needs certificates for %d users: %w", t.Certified.Count, err)
+	}
+	return nil
+}
+
+// admitCertifiedUsers gives each user a role of its own and the common role, and turns authentication on.
+// Users and roles that an earlier run has added stay.
+func (t *Testbed) admitCertifiedUsers(ctx context.Context) error {
 	const root, common = "root", "common"
-	t.Certified = client.CertifiedUsers{Count: t.options.Users, Dir: t.Dir}
+	if t.Certified.Count == 0 {
+		return nil
+	}
 	if err := t.addRole(ctx, common, t.settings.Roles.Common...); err != nil {
 		return err
 	}
@@ -37,7 +78,6 @@ func (t *Testbed) enableCertifiedUsers(ctx context.Context) error {
 		adding.Go(func() error {
 			name := t.Certified.Name(number)
 			return errors.Join(
-				t.Cluster.Certify(name, t.Certified.File(number)),
 				t.addRole(ctx, name, t.settings.Roles.Own(number)),
 				t.addCertifiedUser(ctx, name, name, common))
 		})
@@ -50,7 +90,7 @@ func (t *Testbed) enableCertifiedUsers(ctx context.Context) error {
 }
 
 func (t *Testbed) addRole(ctx context.Context, name string, prefixes ...string) error {
-	if _, err := t.Admin.RoleAdd(ctx, name); err != nil {
+	if _, err := t.Admin.RoleAdd(ctx, name); err != nil && !errors.Is(err, rpctypes.ErrRoleAlreadyExist) {
 		return err
 	}
 	readWrite := clientv3.PermissionType(clientv3.PermReadWrite)
@@ -64,7 +104,8 @@ func (t *Testbed) addRole(ctx context.Context, name string, prefixes ...string) 
 }
 
 func (t *Testbed) addCertifiedUser(ctx context.Context, name string, roles ...string) error {
-	if _, err := t.Admin.UserAddWithOptions(ctx, name, "", &clientv3.UserAddOptions{NoPassword: true}); err != nil {
+	_, err := t.Admin.UserAddWithOptions(ctx, name, "", &clientv3.UserAddOptions{NoPassword: true})
+	if err != nil && !errors.Is(err, rpctypes.ErrUserAlreadyExist) {
 		return err
 	}
 	for _, role := range roles {
@@ -77,7 +118,11 @@ func (t *Testbed) addCertifiedUser(ctx context.Context, name string, roles ...st
 
 func (t *Testbed) enableAuth(ctx context.Context) error {
 	if t.options.ClientCerts {
-		return t.enableCertifiedUsers(ctx)
+		t.Certified = client.CertifiedUsers{Count: t.options.Users, Dir: t.Dir}
+		if err := certify(t.Cluster.Authority(), t.Certified); err != nil {
+			return err
+		}
+		return t.admitCertifiedUsers(ctx)
 	}
 	const root, machine = "root", "machine"
 	password := rand.Text()
