@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
@@ -50,6 +51,12 @@ func (s *server) quickRead(call *rpc.Stream, encoded []byte) bool {
 }
 
 func (k *keyRead) Request() (state.Credential, *pb.RangeRequest) { return k.credential, &k.request }
+
+func (k *keyRead) Prefetch() {
+	memory.PrefetchBytes(k.request.Key)
+	memory.PrefetchString(k.credential.CommonName)
+	k.call.Prefetch()
+}
 
 func (k *keyRead) Answer(reply *pb.RangeResponse, err error) {
 	if reply, err = signed[*pb.RangeResponse](k.server, reply, err); k.server.wouldShun(k.call, err) {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -42,6 +43,8 @@ func (k *keepAliveStream) quickRenew(encoded []byte) bool {
 // done runs on the batch's goroutine, and must not block.
 func (q *quickRenewal) done(ttls []int64, revision int64, err error) {
 	k, one := q.stream, &q.one
+	memory.PrefetchWhole(k)
+	k.call.Prefetch()
 	one.err = err
 	if err == nil {
 		one.ttl, one.revision = ttls[0], revision

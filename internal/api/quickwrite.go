@@ -58,6 +58,7 @@ func (w *writeCall) Context() context.Context {
 }
 
 func (w *writeCall) Answer(reply proto.Message, err error) {
+	w.call.Prefetch()
 	w.server.guard.End(&w.ticket, err)
 	w.call.Hold(signed[response](w.server, reply, err))
 }

@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func prefetch(p unsafe.Pointer, bytes int)
+
+//go:noescape
+func prefetchToChange(p unsafe.Pointer, bytes int)

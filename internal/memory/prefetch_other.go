@@ -5,3 +5,5 @@ package memory
 import "unsafe"
 
 func prefetch(unsafe.Pointer, int) {}
+
+func prefetchToChange(unsafe.Pointer, int) {}

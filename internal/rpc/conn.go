@@ -35,7 +35,10 @@ type conn struct {
 	tls     *tls.Conn       // over sock, or nil
 	tracker Tracker         // of tls, or nil
 	// belowTLS is between tls and sock.
-	belowTLS *countedConn
+	belowTLS  *countedConn
+	insideTLS tlsMemory
+	// usesLink is false for a client on this machine. Its prompt acknowledgements would hide the queue.
+	usesLink bool
 	// commonName is from the client's certificate, if chains vouch for one.
 	commonName string
 	chains     [][]*x509.Certificate
@@ -102,7 +105,8 @@ func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 	now := time.Now()
 	c := &conn{
 		server: s, account: s.opts.Memory.NewAccount(),
-		sock: socket{fd: fd, remote: remote, local: local},
+		sock:     socket{fd: fd, remote: remote, local: local},
+		usesLink: onAnotherMachine(remote, local),
 		// A new socket is writable, which earns it a first turn to send the
 		// settings and to read whatever TLS has already buffered.
 		awaited:    unix.EPOLLIN | unix.EPOLLOUT,

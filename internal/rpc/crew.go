@@ -111,20 +111,14 @@ func (s *share) visit(conns []*conn, stretch *time.Time) {
 	if s.parser.framer == nil {
 		s.parser.init()
 	}
-	// A quiet connection is in none of the processor's caches, so the next two are fetched during each turn.
-	for _, c := range conns[:min(2, len(conns))] {
-		memory.PrefetchWhole(c)
-	}
+	memory.PrefetchToChange(conns[0])
 	for i, c := range conns {
 		if time.Since(*stretch) > longestStretch {
 			runtime.Gosched()
 			*stretch = time.Now()
 		}
-		if i+2 < len(conns) {
-			memory.PrefetchWhole(conns[i+2])
-		}
 		if i+1 < len(conns) {
-			conns[i+1].prefetch()
+			memory.PrefetchToChange(conns[i+1])
 		}
 		c.takeTurn(&s.parser)
 	}

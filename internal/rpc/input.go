@@ -10,7 +10,6 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
-	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/serve/admit"
 )
 
@@ -61,20 +60,6 @@ func (p *parser) init() {
 	p.framer.AllowIllegalReads = true // frame order is per connection: onFrame checks it
 }
 
-// prefetch asks the processor for what a turn reaches through the connection's pointers.
-// Only turns change those, so the poller needs no lock.
-func (c *conn) prefetch() {
-	for i := 0; i < len(c.headers.ring); i += 2 { // to a line of the cache
-		memory.Prefetch(&c.headers.ring[i])
-	}
-	memory.Prefetch(c.metadata)
-	memory.Prefetch(c.account)
-	if c.tls != nil {
-		memory.PrefetchWhole(c.tls)
-		memory.Prefetch(c.belowTLS)
-	}
-}
-
 // takeTurn reads what has arrived and writes what it can. It takes the lock.
 func (c *conn) takeTurn(p *parser) {
 	c.mu.Lock()
@@ -82,6 +67,7 @@ func (c *conn) takeTurn(p *parser) {
 	if c.phase == closed || c.held() {
 		return
 	}
+	c.prefetchForInput()
 	c.parser, c.inTurn = p, true
 	c.turns++
 	before := p.requests

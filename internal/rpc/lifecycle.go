@@ -82,7 +82,7 @@ func (s *Server) isWrite(fullMethod string) bool {
 }
 
 func (c *conn) newStream(id uint32, md *metadataSet, now time.Time) *Stream {
-	s := &Stream{started: now}
+	s := &Stream{started: now, crowded: c.unary > 0}
 	s.id, s.conn, s.metadata, s.call = id, c, md, s
 	s.window, s.claim, s.changed.L = c.streamWindow, c.account.Claim(), &c.mu
 	return s

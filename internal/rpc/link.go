@@ -30,18 +30,18 @@ type routedFD interface {
 	path() (roundTrip time.Duration, stuck bool)
 }
 
-// usesLink is false for a client on this machine. Its prompt acknowledgements would hide the queue.
-func (c *conn) usesLink() bool {
-	_, routed := c.sock.fd.(routedFD)
-	remote, _ := c.sock.remote.(*net.TCPAddr)
-	local, _ := c.sock.local.(*net.TCPAddr)
-	return routed && remote != nil && local != nil && !remote.IP.IsLoopback() && !remote.IP.Equal(local.IP)
+func onAnotherMachine(client, server net.Addr) bool {
+	remote, _ := client.(*net.TCPAddr)
+	local, _ := server.(*net.TCPAddr)
+	return remote != nil && local != nil && !remote.IP.IsLoopback() && !remote.IP.Equal(local.IP)
 }
 
 // chooseLink follows each offer. It was large if it had to leave something out, too.
 func (p *pipe) chooseLink(large bool) {
-	switch c := p.conn; {
-	case p.link.waiting || !c.usesLink():
+	c := p.conn
+	_, routed := c.sock.fd.(routedFD)
+	switch {
+	case p.link.waiting || !c.usesLink || !routed:
 	case large:
 		p.link.via = c.server.links.large
 	default:

@@ -17,6 +17,7 @@ type Offer struct {
 
 // Offer begins one.
 func (s *Stream) Offer() Offer {
+	s.Prefetch()
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -35,6 +35,7 @@ func (c *conn) writeFrame(kind http2.FrameType, flags http2.Flags, stream uint32
 		return
 	}
 	if c.ride.waiting = false; c.out == nil {
+		c.prefetchForOutput()
 		c.out = newBuffer()
 	}
 	n := len(payload)

@@ -33,6 +33,7 @@ type Stream struct {
 	ctx         context.Context
 	unhurried   bool
 	inline      bool // an InlineHandler has it
+	crowded     bool // its connection had other unary calls in progress when it began
 
 	// Guarded by conn.mu.
 	cancel      context.CancelFunc

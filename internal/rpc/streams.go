@@ -24,12 +24,16 @@ func (t *streamTable) buckets() []*Stream {
 	return t.many
 }
 
-// link returns what points to the stream with this ID, or else the end of its chain.
-func (t *streamTable) link(id uint32) **Stream {
+func (t *streamTable) bucket(id uint32) **Stream {
 	const golden = 0x9E3779B97F4A7C15
 	buckets, hash := t.buckets(), uint64(id)*bucketFactor
 	bucket, _ := bits.Mul64((hash^hash>>32)*golden, uint64(len(buckets)))
-	link := &buckets[bucket]
+	return &buckets[bucket]
+}
+
+// link returns what points to the stream with this ID, or else the end of its chain.
+func (t *streamTable) link(id uint32) **Stream {
+	link := t.bucket(id)
 	for *link != nil && (*link).id != id {
 		link = &(*link).next
 	}
@@ -43,12 +47,18 @@ func (t *streamTable) add(s *Stream) {
 	if old := t.buckets(); t.count == len(old) {
 		t.many = make([]*Stream, 8*len(old))
 		for moved := range chains(old) {
-			moved.next, *t.link(moved.id) = nil, moved
+			t.push(moved)
 		}
 		clear(old)
 	}
-	*t.link(s.id) = s
+	t.push(s)
 	t.count++
+}
+
+// push puts a stream first in its chain. So a short call ends without a look at the connection's lasting streams.
+func (t *streamTable) push(s *Stream) {
+	first := t.bucket(s.id)
+	s.next, *first = *first, s
 }
 
 // remove does nothing if the stream is not there.

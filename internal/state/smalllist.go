@@ -35,6 +35,9 @@ func (a *KeyReply) List(r backend.Counter, c Credential, req *pb.RangeRequest) (
 		a.found = append(a.found, sizedVersion{*v, size})
 		return true, nil
 	})
+	if view, ok := r.(*backend.View); ok && err == nil && !req.KeysOnly {
+		expectVersions(view, a.found)
+	}
 	s.window = &a.window
 	for i := 0; err == nil && i < len(a.found); i++ {
 		a.keys, err = s.appendKey(a.keys, &a.found[i].version, a.found[i].size)

@@ -32,6 +32,9 @@ type KeyRead interface {
 	Deliver()
 }
 
+// A prefetcher is a KeyRead that can ask the processor for the memory that its answer will touch.
+type prefetcher interface{ Prefetch() }
+
 // ReadKey is Read for a KeyRead. It never blocks.
 func (r *Reader) ReadKey(pace batch.Pace, consistency Consistency, read KeyRead) {
 	if outside := r.file.lacksKeys(read); outside || consistency == Linearizable {
@@ -153,6 +156,11 @@ func (k *keyReads) lookUp(_ context.Context, deadline time.Time) {
 
 // answerFromMemory reports whether any read is left because its data is on the disk.
 func (k *keyReads) answerFromMemory() (onDisk bool) {
+	for _, read := range k.reads {
+		if p, ok := read.(prefetcher); ok {
+			p.Prefetch()
+		}
+	}
 	s := sitAt(k.reader.file.pin())
 	s.lookAhead(len(k.reads), func(i int) []byte {
 		_, request := k.reads[i].Request()

@@ -24,9 +24,10 @@ func sitAt(view *backend.View) *sitting {
 	return s
 }
 
-// lookAhead finds the keys of n reads together, as far as they are in memory.
+// lookAhead finds the keys of n reads together, and then their records, as far as they are in memory.
 func (s *sitting) lookAhead(n int, key func(i int) []byte) {
 	s.glance.Begin(s.view, schema.IndexBucket, n, key)
+	state.ExpectValues(s.view, s.glance.Stored)
 }
 
 func (s *sitting) end() {

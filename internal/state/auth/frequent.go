@@ -15,7 +15,8 @@ import (
 
 const (
 	frequentSlots = 8192
-	// The table can keep a role alive as it once was. So it takes no principal with over mostSpans, or over mostKeyBytes in them and its name.
+	// The table can keep a role alive as it once was. So it takes no principal
+	// with over mostSpans, or over mostKeyBytes in them and its name.
 	mostSpans, mostKeyBytes = 32, 2 << 10
 	// A set of over mostCopiedSpans is not copied. It is probably shared by many callers, and so in the processor's cache.
 	mostCopiedSpans = 2
@@ -25,7 +26,8 @@ const (
 
 var frequent frequentTable
 
-// A frequentTable has principals by name. As in an epochCache, each is right for the epoch that it was copied in, and for some later ones.
+// A frequentTable has principals by name. As in an epochCache, each is right
+// for the epoch that it was copied in, and for some later ones.
 type frequentTable [frequentSlots]atomic.Pointer[compactPrincipal]
 
 // A compactPrincipal is a copy whose small sets are side by side.

@@ -48,6 +48,15 @@ func (g *Glance) Get(b Bucket, key []byte) ([]byte, error) {
 	return g.memoryReader.Get(b, key)
 }
 
+// Stored visits the values that Begin has found in the file.
+func (g *Glance) Stored(visit func(value []byte) bool) {
+	for _, l := range g.lookups {
+		if l.Value != nil && !visit(l.Value) {
+			return
+		}
+	}
+}
+
 // End lets go of all that g refers to.
 func (g *Glance) End() {
 	g.memoryReader, g.lookups = nil, slices.Delete(g.lookups, 0, len(g.lookups))
