@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -27,8 +28,13 @@ type accessCommand struct {
 	List     listRuleCommand `cmd:"" help:"Show all of these rules, or those that apply to a name."`
 }
 
-func changeRule(ctx context.Context, c rootClient, rule auth.Rule, remove bool) error {
-	change := auth.RuleChange{Rule: rule, Remove: remove}
+// removes reports whether the command that was typed takes its rule away.
+func removes(line *kong.Context) bool {
+	return slices.Contains([]string{"unbind", "revoke", "disallow", "unblock"}, line.Selected().Name)
+}
+
+func (c rootClient) changeRule(ctx context.Context, line *kong.Context, rule auth.Rule) error {
+	change := auth.RuleChange{Rule: rule, Remove: removes(line)}
 	if err := change.Validate(); err != nil {
 		return inWords(err)
 	}
@@ -43,8 +49,7 @@ type bindCommand struct {
 }
 
 func (c *bindCommand) Run(ctx context.Context, line *kong.Context) error {
-	rule := auth.Rule{Kind: auth.Names, Role: c.Role, Text: c.Pattern}
-	return changeRule(ctx, c.rootClient, rule, line.Selected().Name == "unbind")
+	return c.changeRule(ctx, line, auth.Rule{Kind: auth.Names, Role: c.Role, Text: c.Pattern})
 }
 
 type grantCommand struct {
@@ -54,9 +59,8 @@ type grantCommand struct {
 	rootClient
 }
 
-func (c *grantCommand) Run(ctx context.Context) error {
-	rule := auth.Rule{Kind: auth.OwnPrefix, Role: c.Role, Text: c.Prefix, Permission: c.Permission}
-	return changeRule(ctx, c.rootClient, rule, false)
+func (c *grantCommand) Run(ctx context.Context, line *kong.Context) error {
+	return c.changeRule(ctx, line, auth.Rule{Kind: auth.OwnPrefix, Role: c.Role, Text: c.Prefix, Permission: c.Permission})
 }
 
 type revokeCommand struct {
@@ -65,8 +69,8 @@ type revokeCommand struct {
 	rootClient
 }
 
-func (c *revokeCommand) Run(ctx context.Context) error {
-	return changeRule(ctx, c.rootClient, auth.Rule{Kind: auth.OwnPrefix, Role: c.Role, Text: c.Prefix}, true)
+func (c *revokeCommand) Run(ctx context.Context, line *kong.Context) error {
+	return c.changeRule(ctx, line, auth.Rule{Kind: auth.OwnPrefix, Role: c.Role, Text: c.Prefix})
 }
 
 type allowCommand struct {
@@ -76,8 +80,7 @@ type allowCommand struct {
 }
 
 func (c *allowCommand) Run(ctx context.Context, line *kong.Context) error {
-	rule := auth.Rule{Kind: auth.Empowered, Role: c.Role, Text: c.Power}
-	return changeRule(ctx, c.rootClient, rule, line.Selected().Name == "disallow")
+	return c.changeRule(ctx, line, auth.Rule{Kind: auth.Empowered, Role: c.Role, Text: c.Power})
 }
 
 type blockCommand struct {
@@ -87,11 +90,11 @@ type blockCommand struct {
 
 func (c *blockCommand) Run(ctx context.Context, line *kong.Context) error {
 	rule := auth.Rule{Kind: auth.Blocked, Text: c.Name}
-	if line.Selected().Name == "unblock" {
-		return changeRule(ctx, c.rootClient, rule, true)
+	if removes(line) {
+		return c.changeRule(ctx, line, rule)
 	}
 	before, unknown := ask(ctx, c.rootClient, admin.ListRules, c.Name)
-	if err := changeRule(ctx, c.rootClient, rule, false); err != nil {
+	if err := c.changeRule(ctx, line, rule); err != nil {
 		return err
 	}
 	if strings.Contains(c.Name, "*") {
