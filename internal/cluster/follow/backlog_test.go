@@ -21,7 +21,9 @@ func TestASearchOffersTheLastEntryReceived(t *testing.T) {
 	f := New(Options{Store: disk.Store, Metrics: prometheus.NewRegistry()})
 	disk.Append(entryAt(2, 3), nil)
 	f.received.Store(2)
-	storetest.Equal(t, "the entry to compare", f.newSearch().request.Applied, epoch.TermBoundary{Index: 2, Term: 3})
+	offered := f.newSearch().request.History
+	last := epoch.TermBoundary{Index: offered.Last, Term: offered.Newest().Term}
+	storetest.Equal(t, "the entry to compare", last, epoch.TermBoundary{Index: 2, Term: 3})
 }
 
 // The old feed goes on delivering while a search runs, so the new upstream has not seen all that it repeats.

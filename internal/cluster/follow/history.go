@@ -20,21 +20,13 @@ import (
 
 var errForked = errors.New("the upstream has another history")
 
-// history returns that of the replica which asks.
-func (r request) history() epoch.History {
-	if r.History.Last == 0 {
-		return epoch.Entry(r.Applied.Index, r.Applied.Term, 0)
-	}
-	return r.History
-}
-
 func (r *request) setHistory(own epoch.History) {
-	r.whole, r.History, r.Applied = own, own.Recent(), epoch.TermBoundary{Index: own.Last, Term: own.Newest().Term}
+	r.whole, r.History = own, own.Recent()
 }
 
 // compare comes before any other verdict on a request. It puts what it finds into the answer.
 func (s *Server) compare(from peer.Identity, req request, reply *answer) {
-	conflict := s.forksFrom(req.history())
+	conflict := s.forksFrom(req.History)
 	if !conflict && s.lacksPart(req) {
 		have := req.Part.Have
 		own := s.Store.DigestedFor(s.Store.History(), epoch.History{Digests: epoch.DigestAt(have.Index, have.Sum)})
@@ -47,9 +39,9 @@ func (s *Server) compare(from peer.Identity, req request, reply *answer) {
 	case s.Meet == nil || from.Cluster == 0:
 		return
 	case req.Standing != nil:
-		other = fork.Side{Standing: *req.Standing, History: req.history()}
+		other = fork.Side{Standing: *req.Standing, History: req.History}
 	case req.Newest < state.ChoicesSince:
-		other = fork.SideOfRelease5(from, []string{req.URL}, req.history())
+		other = fork.SideOfRelease5(from, []string{req.URL}, req.History)
 	default: // the history is an archive's
 		return
 	}

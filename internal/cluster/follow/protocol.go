@@ -43,9 +43,8 @@ type request struct {
 	URL string
 	// After is the last index that the replica has.
 	After uint64
-	// History is that of the entries which it has received. The third release sends and reads only the last of them, Applied.
-	History epoch.History      `json:",omitzero"`
-	Applied epoch.TermBoundary `json:",omitzero"`
+	// History is that of the entries which it has received.
+	History epoch.History `json:",omitzero"`
 	// Standing goes with the history, if that is the replica's own. Release 5 sends none.
 	Standing *fork.Standing `json:",omitempty"`
 	// TakesFile accepts an upstream whose log starts later than that.

@@ -228,7 +228,7 @@ func (s *Server) consider(from peer.Identity, req request) (*downstream, answer)
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
 		}
 	}
-	theirs := req.history()
+	theirs := req.History
 	expected := expects(s.Store, reply.Beat.Term, theirs) // first, as the history may grow meanwhile
 	s.compare(from, req, &reply)
 	if reply.Forked {

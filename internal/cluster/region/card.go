@@ -36,15 +36,15 @@ type card struct {
 	Applied  uint64
 	Revision int64
 
-	// These three answer only tryDiskFirst, and the fourth release sets neither. Empty is set if no disk in
-	// the directory has data. SetAside is the last index on a disk of this Cluster that was set aside.
+	// These three answer only tryDiskFirst. Empty is set if no disk in the directory has data.
+	// SetAside is the last index on a disk of this Cluster that was set aside.
 	Empty    bool
 	SetAside uint64
 	// OwnerURLs are those at which a read replica's disk last followed its cluster.
 	OwnerURLs []string
-	// Inherited answers only tellInheritance, and the fourth release does not set it. It is the encoded history that the Cluster was founded from.
+	// Inherited answers only tellInheritance. It is the encoded history that the Cluster was founded from.
 	Inherited []byte
-	// History and Milestone are its disk's, encoded. They answer only tryDiskFirst, and Kinship only compareWith. The fourth release sets none.
+	// History and Milestone are its disk's, encoded. They answer only tryDiskFirst, and Kinship only compareWith.
 	History, Milestone []byte
 	Kinship            rollcall.Kinship
 }
