@@ -62,11 +62,11 @@ func (a archiving) swapline(args ...string) (string, error) {
 }
 
 // archived waits until a revision can be restored, and returns what else can.
-func (a archiving) archived(revision int64) []archive.Span {
+func (a archiving) archived(revision int64, flags ...string) []archive.Span {
 	a.t.Helper()
 	var status archive.Status
 	a.eventually(fmt.Sprint("the archive reaches revision ", revision), func() error {
-		output, err := a.swapline("snapshot", "status", a.dir, "-w", "json")
+		output, err := a.swapline(append([]string{"snapshot", "status", a.dir, "-w", "json"}, flags...)...)
 		if err != nil || json.Unmarshal([]byte(output), &status) != nil || status.Spans[len(status.Spans)-1].To.Revision < revision {
 			return fmt.Errorf("its status is %s", output)
 		}

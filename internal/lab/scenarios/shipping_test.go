@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,10 +18,11 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/seaweed"
+	"github.com/swapline/swapline/internal/node/archive"
 )
 
 const shippedTo = "s3://backups/prod"
@@ -61,51 +62,12 @@ func (c *child) start() {
 	})
 }
 
-// addressForSeaweed also clears away the socket that SeaweedFS leaves in /tmp for each of its ports.
-func (s *stage) addressForSeaweed() string {
-	address := clustertest.FreeAddress(s.t)
-	_, port, _ := net.SplitHostPort(address)
-	s.t.Cleanup(func() {
-		left, _ := filepath.Glob("/tmp/seaweedfs-*-" + port + ".sock")
-		for _, path := range left {
-			_ = os.Remove(path)
-		}
-	})
-	return address
-}
-
 // startSeaweed runs a real S3 server on loopback, with one bucket, and returns the flags that reach it.
 func (s *stage) startSeaweed() (server *child, client *minio.Client, flags []string) {
-	dir := s.t.TempDir()
-	users, keys := filepath.Join(dir, "users.json"), filepath.Join(dir, "credentials")
-	s.must(os.WriteFile(users, []byte(`{"identities": [{"name": "shipper", "actions": ["Admin", "Read", "Write", "List"],
-		"credentials": [{"accessKey": "id", "secretKey": "secret"}]}]}`), 0o600))
-	s.must(os.WriteFile(keys, []byte("[default]\naws_access_key_id = id\naws_secret_access_key = secret\n"), 0o600))
-	address := s.addressForSeaweed()
-	host, port, _ := net.SplitHostPort(address)
-	command := []string{
-		"weed", "server", "-dir=" + dir, "-ip=" + host, "-master.telemetry=false", "-master.peers=none",
-		"-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=0",
-		"-s3", "-s3.config=" + users, "-s3.port=" + port, "-s3.port.iceberg=0",
-	}
-	for _, part := range []string{"master", "volume", "filer", "s3"} {
-		for _, flag := range []string{"-" + part + ".port", "-" + part + ".port.grpc"} {
-			if flag != "-s3.port" {
-				_, free, _ := net.SplitHostPort(s.addressForSeaweed())
-				command = append(command, flag+"="+free)
-			}
-		}
-	}
-	server = s.startChild("seaweedfs", command...)
-	client, err := minio.New(address, &minio.Options{
-		Creds: credentials.NewStaticV4("id", "secret", ""), Region: "us-east-1",
-		Transport: new(http.Transport), MaxRetries: 1,
-	})
-	s.must(err)
-	s.eventually("a bucket", func() error {
-		return client.MakeBucket(s.within(patience), "backups", minio.MakeBucketOptions{})
-	})
-	return server, client, []string{"--s3-endpoint", "http://" + address, "--s3-credentials", keys}
+	storage := seaweed.New(s.t, "http")
+	server = s.startChild("seaweedfs", storage.Command...)
+	s.must(storage.MakeBucket(s.within(patience)))
+	return server, storage.Client, []string{"--s3-endpoint", storage.Endpoint, "--s3-credentials", storage.CredentialsFile}
 }
 
 func (a archiving) keygen() (private, public string) {
@@ -186,4 +148,62 @@ func TestAShippedArchiveIsRestoredAndSearchedAfterOutages(t *testing.T) {
 			t.Errorf("%s is not encrypted", object.Key)
 		}
 	}
+}
+
+func TestAPrunedBucketStillRestoresTheNewestWrite(t *testing.T) {
+	a := startVotersForAnArchive(t, 1, nil, "--archive-retention=2s").withReader()
+	voter := a.Node(0)
+	_, client, reach := a.startSeaweed()
+	private, public := a.keygen()
+	shipper := a.startChild("shipper", slices.Concat([]string{
+		clustertest.Binary(t), "archive", "ship", a.dir, shippedTo, "--encrypt-to", public, "--retention=1ms",
+	}, reach)...)
+	isBase := func(name string) bool { return strings.HasSuffix(name, ".db") }
+	isLocal := func(name string) bool {
+		_, err := os.Stat(filepath.Join(a.dir, name))
+		return err == nil
+	}
+	// awaitBucket keeps writing, so that the archive keeps getting bases.
+	awaitBucket := func(what string, holds func(names []string) bool) (names []string) {
+		a.eventually(what, func() error {
+			a.put(voter, "busy", "")
+			names = nil
+			all := minio.ListObjectsOptions{Prefix: "prod/"}
+			for object := range client.ListObjectsIter(a.within(patience), seaweed.Bucket, all) {
+				a.must(object.Err)
+				if name := strings.TrimSuffix(path.Base(object.Key), ".age"); name != archive.HeadName {
+					names = append(names, name)
+				}
+			}
+			if !holds(names) {
+				return fmt.Errorf("the bucket has %v", names)
+			}
+			return nil
+		})
+		return names
+	}
+
+	old := awaitBucket("a base arrives", func(names []string) bool { return slices.ContainsFunc(names, isBase) })
+	awaitBucket("the directory has pruned those files, and a later base has arrived", func(names []string) bool {
+		return !slices.ContainsFunc(old, isLocal) &&
+			slices.ContainsFunc(names, func(name string) bool { return isBase(name) && isLocal(name) })
+	})
+	shipper.kill()
+	last := a.put(voter, "app/k", "the newest")
+	a.archived(last)
+	a.reader.Pause() // so that the directory keeps what the shipper still lacks
+	shipper.start()  // it prunes at its start, and then only every ten minutes
+	awaitBucket("the bucket is pruned", func(names []string) bool {
+		return !slices.ContainsFunc(old, func(name string) bool { return slices.Contains(names, name) })
+	})
+
+	read := slices.Concat(reach, []string{"--decrypt-with", private})
+	inBucket := a
+	inBucket.dir = shippedTo
+	spans := inBucket.archived(last, read...)
+	shipper.kill()
+	a.reader.Resume()
+	// With so short a retention, a base may be all that has the revision, and only its time can name that.
+	newest := spans[len(spans)-1].To.Time.Format(time.RFC3339Nano)
+	inBucket.restored(last, append(read, "--until", newest)...)
 }
