@@ -9,7 +9,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot be scraped."}
       - alert: SwaplineMajorityDown
-        expr: avg by (job) (up{job=~".*swapline.*"}) <= 0.5
+        # The chart gives read replicas jobs of their own.
+        expr: avg by (job) (up{job=~".*swapline.*", job!~".*/(spare|reader|archiver)"}) <= 0.5
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No majority of {{ $labels.job }} can be scraped."}

@@ -13,6 +13,12 @@ tests:
       - {series: 'swapline_lease_slowdown{instance="a"}', values: 1+0x14 2 2 1+0x46}
     promql_expr_test:
       - {expr: 'count(max_over_time(ALERTS{alertstate="firing"}[1h]))', eval_time: 1h, exp_samples: []}
+  - name: read replicas that are down are no lost majority
+    interval: 1m
+    input_series:
+      - {series: 'up{job="swapline/default/swapline/reader",instance="a"}', values: 0+0x60}
+    alert_rule_test:
+      - {alertname: SwaplineMajorityDown, eval_time: 1h, exp_alerts: []}
   - name: each alert fires on its fault
     interval: 1m
     input_series:

@@ -13,28 +13,40 @@ import (
 
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
+
+const adminToken = "secret"
+
+// An apiAddress says how to reach a kube-apiserver.
+type apiAddress struct {
+	url string
+	ca  certstest.Pair
+}
 
 // startAPIServer runs kube-apiserver on the given endpoints, and returns a kubectl for it.
 func (s *swap) startAPIServer(endpoints ...string) (kubectl func(arguments string) *exec.Cmd) {
-	ca, dir := certstest.Authority(s.t, "ca"), s.t.TempDir()
-	own, tokens := ca.Issue(s.t, "apiserver"), filepath.Join(dir, "tokens.csv")
-	s.check(os.WriteFile(tokens, []byte("secret,admin,1,system:masters\n"), 0o600))
-	spare, err := net.Listen("tcp", "127.0.0.1:0")
-	s.check(err)
-	s.check(spare.Close())
-	_, port, _ := net.SplitHostPort(spare.Addr().String())
+	server, cache := s.startAPIServerWith("--etcd-servers="+strings.Join(endpoints, ",")), s.t.TempDir()
+	return func(arguments string) *exec.Cmd {
+		return exec.CommandContext(s.ctx, "kubectl", append(strings.Fields(arguments), "--kubeconfig=/dev/null",
+			"--cache-dir="+cache, "--server="+server.url, "--certificate-authority="+server.ca.CertFile,
+			"--token="+adminToken)...)
+	}
+}
 
-	s.start(exec.CommandContext(s.ctx, "kube-apiserver",
-		"--etcd-servers="+strings.Join(endpoints, ","), "--etcd-compaction-interval=0",
+func (s *swap) startAPIServerWith(flags ...string) apiAddress {
+	ca := certstest.Authority(s.t, "ca")
+	own, tokens := ca.Issue(s.t, "apiserver"), filepath.Join(s.t.TempDir(), "tokens.csv")
+	s.check(os.WriteFile(tokens, []byte(adminToken+",admin,1,system:masters\n"), 0o600))
+	address := clustertest.FreeAddress(s.t)
+	_, port, _ := net.SplitHostPort(address)
+
+	s.start(exec.CommandContext(s.ctx, "kube-apiserver", append(flags, "--etcd-compaction-interval=0",
 		"--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", "--endpoint-reconciler-type=none", "--secure-port="+port,
 		"--tls-cert-file="+own.CertFile, "--tls-private-key-file="+own.KeyFile, "--token-auth-file="+tokens,
 		"--service-account-key-file="+own.CertFile, "--service-account-signing-key-file="+own.KeyFile,
-		"--service-account-issuer=test", "--service-cluster-ip-range=10.0.0.0/24", "--authorization-mode=RBAC"))
-	return func(arguments string) *exec.Cmd {
-		return exec.CommandContext(s.ctx, "kubectl", append(strings.Fields(arguments),
-			"--kubeconfig=/dev/null", "--cache-dir="+dir, "--server=https://127.0.0.1:"+port, "--certificate-authority="+ca.CertFile, "--token=secret")...)
-	}
+		"--service-account-issuer=test", "--service-cluster-ip-range=10.0.0.0/24", "--authorization-mode=RBAC")...))
+	return apiAddress{"https://" + address, ca}
 }
 
 func (s *swap) awaitAPIServer(kubectl func(arguments string) *exec.Cmd) {

@@ -6,10 +6,10 @@
 
 **Cause.** Founders wait for each other, so the StatefulSet has `podManagementPolicy: Parallel`. Under that, a rolling update waits only for pods of a higher number. The disruption budget binds evictions, and not the controller.
 
-**Fix.** `updateStrategy: OnDelete`, and the manual rolls by evictions.
+**Fix.** `updateStrategy: OnDelete`, and the chart's `roll` evicts each pod.
 
 **Not chosen.** `OrderedReady` never starts, since no pod is ready before its peers run. A `preStop` hook cannot refuse a deletion.
 
 **Cost.** A new image no longer restarts the pods by itself.
 
-**Test.** `TestRolloutTakesNoVoterDownWhileAnotherIsUnready` runs the real controllers, and plays the kubelet.
+**Test.** `TestTheChartOnKubernetes` runs the real controllers, and plays the kubelet.

@@ -13,7 +13,7 @@ Settings, upgrades, backups, migration and the manual.
 | [archive](archive.md) | Continuous backup: closed files, eras, and telling a short copy from a whole one | current |
 | [revert](revert.md) | Undoing a bad write as a client; the times of revisions | current |
 | [live-migration](live-migration.md) | Following a running etcd, the fence and the cut; settable request limits | current |
-| [on-kubernetes](on-kubernetes.md) | Founding once under a StatefulSet, an image built without an engine, and what was not run | current |
+| [on-kubernetes](on-kubernetes.md) | The chart: founding once, zones, a rollout by evictions, an image built without an engine, and what was not run | current |
 | [unsafe-defaults](unsafe-defaults.md) | Revisions after a restore, unchecked keep-alives, and local users on the peer port | current |
 | [keep-alives-before-the-cut](keep-alives-before-the-cut.md) | Keep-alives on their way to etcd | current |
 | [refusals-before-the-cut](refusals-before-the-cut.md) | Where a migration waits or refuses | current |

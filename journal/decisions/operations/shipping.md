@@ -34,7 +34,8 @@ A bucket is always a copy, so a restore from one always needs `--until`. The ref
 ## Tested, and not
 
 Against SeaweedFS 4.18 on loopback, the server and the shipper are each killed once, and a base of 60 MB goes in parts. The test then restores up to what the lag metric has claimed, and compares hashes.
-Broken downloads, redirects and damaged objects are tested against mocks, and pruning against a fake bucket.
-Amazon's own service, TLS to the storage, an object lock, and the rate of shipping have not been tried.
+Another test prunes a real bucket, and restores from what is left. [The chart's](on-kubernetes.md) ships and restores over TLS. Broken downloads, redirects and damaged objects are tested against mocks.
+TLS showed one gap: the image has no list of authorities, so it could have verified no bucket. The chart therefore demands one in its secret.
+Amazon's own service, an object lock, and the rate of shipping have not been tried.
 
 age hides and seals a file, but does not say who wrote it. A signature by the shipper would, at the price of a second key to keep.

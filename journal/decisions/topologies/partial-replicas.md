@@ -95,3 +95,14 @@ A hundred empty ones on two cores were all ready in 3 to 4 s.
 ## Not done
 
 It has not run on separate machines here, nor with TLS or many tokens under load. Crash points for the building of its file came with [its review](../../reviews/review-of-rounds-replies-and-partial-replicas.md).
+
+## No certificate for its prefixes alone
+
+A rack's machine is less guarded than a voter, so it should have a certificate that reads only its prefixes. That was weighed by reading, and not built. Checking the feed's prefixes against the certificate would be easy, and would close nothing:
+
+- The replica passes its clients' reads and writes up with a name that it has checked itself, so it can claim root's.
+- It holds the users and follows every login, to check rights without a round trip.
+- The peer port has dozens of calls and streams, and none asks what kind of peer is calling.
+
+A whole design needs a port of its own with a short list of calls, a role that bounds whatever name the replica vouches for, and rights that are checked without the users' secrets. It would also end the promise that clients need not know the prefixes.
+Until then the manual states the limit. A rack that cannot be trusted should run `swapline proxy`, which is only a client.
