@@ -37,6 +37,15 @@ type headerTable struct {
 	// lowered is set once the client has acknowledged headerTableSize. Its table may stay
 	// as it is, since nginx and others never announce a new size, but it may not ask for more.
 	lowered bool
+	// long is the last long value that came. Each call's timeout enters the table and pushes a JWT towards
+	// its end, so a client sends that again every 50 calls or so. Comparing is far cheaper than decoding.
+	// It may be a secret, so no other connection shares it.
+	long *longText
+}
+
+type longText struct {
+	encoded []byte
+	text    string
 }
 
 // largest returns the highest limit that the client may ask for.
@@ -117,8 +126,23 @@ func (t *headerTable) literal(r *blockReader, indexBits int) (e tableEntry, ok b
 	} else {
 		e.name, ok = r.text(true), true
 	}
-	e.value = r.text(slices.Contains(commonValues, e.name))
+	e.value = t.value(r, slices.Contains(commonValues, e.name))
 	return e, ok
+}
+
+func (t *headerTable) value(r *blockReader, common bool) string {
+	start := r.rest
+	// An encoding begins with its length, so one that is a prefix of the rest is all of this value.
+	if t.long != nil && bytes.HasPrefix(start, t.long.encoded) {
+		r.rest = start[len(t.long.encoded):]
+		return t.long.text
+	}
+	text := r.text(common)
+	encoded := start[:len(start)-len(r.rest)]
+	if !r.bad && !t.lowered && len(encoded) > longestCommonText && len(encoded) <= longestKeptText {
+		t.long = &longText{bytes.Clone(encoded), text}
+	}
+	return text
 }
 
 // commonValues names the headers whose values many clients have in common. None is a secret.
@@ -187,6 +211,7 @@ func (r *blockReader) text(common bool) string {
 const (
 	longestCommonText = 128
 	mostCommonTexts   = 512
+	longestKeptText   = defaultTableSize / 2
 )
 
 // textCache holds the strings that connections share, by their encoding.

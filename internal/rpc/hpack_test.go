@@ -2,11 +2,13 @@ package rpc
 
 import (
 	"bytes"
+	"encoding/base64"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -47,6 +49,27 @@ func TestHeadersSurviveEvictionsAndResizing(t *testing.T) {
 	}
 }
 
+func TestALongValueThatComesAgainIsNotDecodedAgain(t *testing.T) {
+	var p parser
+	table := headerTable{limit: defaultTableSize}
+	send := func(token string) string {
+		var block bytes.Buffer
+		_ = hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: "token", Value: token})
+		got, err := table.fieldsOf(block.Bytes(), &p)
+		if err != nil || len(got) != 1 || got[0].Value != token {
+			t.Fatalf("sent %q, and got %v, %v", token, got, err)
+		}
+		return got[0].Value
+	}
+	token := strings.Repeat("eyJ0", 260)
+	if first, second := send(token), send(token); unsafe.StringData(first) != unsafe.StringData(second) {
+		t.Error("the value was decoded twice")
+	}
+	for _, other := range []string{token[:len(token)-1] + "1", token + "0", token[:len(token)-1], "", token} {
+		send(other)
+	}
+}
+
 // FuzzHeaders compares three blocks in a row with what the library makes of them.
 func FuzzHeaders(f *testing.F) {
 	f.Add(plainHeaders, []byte("\x40\x01a\x01b\xbe\x7e\x81\x1f"), []byte("\x3f\x05\xbe\x10\x00\x00"))
@@ -70,4 +93,30 @@ func FuzzHeaders(f *testing.F) {
 			}
 		}
 	})
+}
+
+// BenchmarkHeadersWithALongToken decodes calls that each have a new timeout, and a JWT as long as Kubernetes'.
+func BenchmarkHeadersWithALongToken(b *testing.B) {
+	var block bytes.Buffer
+	random := make([]byte, 780)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	token := base64.RawURLEncoding.EncodeToString(random)
+	encoder, calls := hpack.NewEncoder(&block), make([][]byte, 5000)
+	for i := range calls {
+		block.Reset()
+		_ = encoder.WriteField(hpack.HeaderField{Name: "grpc-timeout", Value: strconv.Itoa(4990000+i) + "u"})
+		_ = encoder.WriteField(hpack.HeaderField{Name: "token", Value: token})
+		calls[i] = bytes.Clone(block.Bytes())
+	}
+	var p parser
+	var table headerTable
+	for i := 0; b.Loop(); i++ {
+		if i%len(calls) == 0 {
+			table = headerTable{limit: defaultTableSize}
+		}
+		p.fields, p.fieldBytes = p.fields[:0], 0
+		if err := table.decode(calls[i%len(calls)], &p); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

@@ -44,6 +44,20 @@ In the first two columns the client is the bottleneck, and a longer header slows
 That misses the goal of 5% by less than the noise. Profiles agree: decoding headers, naming and finding rights took 9.0% of the samples for a common name, and 13.6% for the long JWT.
 What is left is the clients' doing. Each new `grpc-timeout` enters the table, and pushes the JWT out about every 50 calls.
 
+So a connection now keeps its last long value beside that value's encoding, and compares instead of decoding. `BenchmarkHeadersWithALongToken` went from 304 to 385 ns a call to 160 to 215, in four alternate runs: about 2% of a read.
+The encoding takes 0.8 KB a connection, and spares a second copy of the JWT. No other connection shares it, since it is a secret.
+
+The table has what a JWT of 998 bytes then cost beyond a common name, with both builds and both callers in random turns, 101 rounds a run.
+
+| Run | Before: grpc-go; raw frames | After |
+|---|---|---|
+| First, by the ratio of medians | 2.1%; 3.3% | **5.9%**; 0.8% |
+| Second, the same | 3.8%; -0.4% | 4.0%; 0.4% |
+| Second, by the median of each round's ratio | 4.9%; 5.8% | 3.5%; 3.4% |
+
+The machine was very busy, and the quartiles lay 10 to 15% to each side. So the cost is probably under 5%, but these runs neither prove that nor tell the builds apart. That needs a quiet machine.
+What remains is a look at the clock, and 15 more bytes a call to decrypt. The server cannot stop a client from indexing its timeouts.
+
 A fleet of 250,000 distinct names has not been run.
 
 ## A bug on the way
