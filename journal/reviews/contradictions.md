@@ -27,7 +27,7 @@ A model-made reading of the second release's documents found 24 places where two
 | Every call is decided at the present | Status and the hashes describe the local file | They are judged at the present, and exist to describe that file |
 | `--client-cert-auth` makes the name the user | A verified certificate is enough | The manual, by what the code does |
 | The quota counts only live data | It counts history too | The manual: the quota counts both, and only live data raises the alarm |
-| The leader sends the file, and scans hold mapped pages | The replica pulls it, and nothing is mapped | The first describes the problem, and the [architecture](../../docs/internals/swap.md) the design |
+| The leader sends the file, and scans hold mapped pages | The replica pulls it, and nothing is mapped | The first describes the problem, and the [architecture](../../internal/node/snapshot/README.md) the design |
 | etcd's clients work unchanged | jetcd's lock and election clients fail | The README's limits name the absent services |
 | A read is refused with `Unavailable` | Under load it gets a code that is not retried | The architecture gives both, and why |
 

@@ -173,7 +173,7 @@ in them, and nothing that `b9ed5fa` would misread. It ran no mixed cluster. Thes
 
 What stands:
 
-- **Overload has five mechanisms.** [One table](../../docs/internals/load.md#overload) now gives their signals and limits, but only runs show how they interact.
+- **Overload has five mechanisms.** [One table](../../internal/serve/admit/README.md#overload) now gives their signals and limits, but only runs show how they interact.
 - One sick voter halves the speed of every lease, [on purpose](../decisions/failover/full-network.md#remedies). It is stated, and has an alert.
 - Of the four meanings of "turn", only the slice of a processor is left. The others are a handshake's *slot*, the sweep's *pace* and an *appointment* for a
   file. But the word also names the poller's visit to a socket, a large read's share of memory and a member's leave to defragment.

@@ -34,7 +34,7 @@ The runbooks for a fork, a dispute and overload were only read.
 
 ## Following the code
 
-The model then followed a write and a swap by the tables of [writes](../../docs/internals/writes.md#a-put-step-by-step) and [the swap](../../docs/internals/swap.md#step-by-step). Every function of the 31 rows was where its row said.
+The model then followed a write and a swap by the tables of [writes](../../internal/serve/write/README.md#a-put-step-by-step) and [the swap](../../internal/node/snapshot/README.md#step-by-step). Every function of the 31 rows was where its row said.
 It got lost where one row does not call the next: between the socket and the first row, at three queues, in looking for raft's goroutine, of which there is none, and in looking for who deletes the old file.
 The pages now name those hops. Comments counted a swap's steps to five while the page counted to fourteen, so they now use the steps' names.
 

@@ -2,7 +2,7 @@
 //
 // Raft is safe only if no voter forgets. A disk that is reverted to a snapshot does forget, and voters can then
 // commit a second history. Tests on real processes try the faults that someone has thought of. These models try
-// every order of faults within a budget, against the rules of docs/internals/disks.md:
+// every order of faults within a budget, against the rules of cluster/join/README.md:
 //
 //  1. An election takes a majority of proven voters, or all voters.
 //  2. One test says whether two replicas conflict.

@@ -15,7 +15,7 @@ var (
 
 func TestTheInternalsNameOnlyCodeThatExists(t *testing.T) {
 	sources, steps := filesUnder(t, ".go", "internal", "cmd"), 0
-	for _, page := range filesUnder(t, ".md", "docs/internals", "internal/lab") {
+	for _, page := range filesUnder(t, ".md", "docs/internals", "internal") {
 		for _, match := range sourceName.FindAllStringSubmatch(read(t, page), -1) {
 			if !slices.ContainsFunc(sources, func(s string) bool { return strings.HasSuffix("/"+s, "/"+match[1]) }) {
 				t.Errorf("%s names %s, which does not exist", page, match[1])

@@ -55,7 +55,7 @@ func allTests(t *testing.T) map[string]bool {
 func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 	t.Parallel()
 	tests := allTests(t)
-	for _, page := range append(filesUnder(t, ".md", "docs", "internal/lab"), "README.md") {
+	for _, page := range append(filesUnder(t, ".md", "docs", "internal"), "README.md") {
 		for _, name := range testName.FindAllString(read(t, page), -1) {
 			if _, exists := tests[name]; !exists {
 				t.Errorf("%s names %s, which does not exist", page, name)

@@ -6,7 +6,7 @@ Each handler had to remember its own checks. A review counted root checks in 12 
 Six more functions kept lists of methods or of request types, and a new call took whatever their defaults were: the guard's list, for one, left any unknown write out of the rate limits.
 Only the tests that walk every method held this together, and many new calls were planned.
 
-Now `api/methods.go` has a row for each method, and a method with no row stops the start. [Calls](../../../docs/internals/calls.md) describes it.
+Now `api/methods.go` has a row for each method, and a method with no row stops the start. [Calls](../../../internal/api/README.md) describes it.
 
 ## Where the row is applied
 

@@ -15,7 +15,7 @@ On real processes of release 5, two majorities with a write each met, and one ga
 | Rank by the clocks in the epochs, and patch each exception | Release 5. It took `Elder`, `LostIn`, `OverruledIn`, a search of the log for removals and two kinds of stand-off, and left two known losses |
 | Rank by each leader's commit index | A new leader's index lags what was acknowledged, and both sides can begin at one index. It loses writes |
 | Let a side with no client's write give way | A stray expires leases within seconds, so it nearly always has one |
-| **Everyone stops, and an operator chooses** | Taken. [The manual](../../../docs/internals/disks.md#epochs-and-forks) has the three rules |
+| **Everyone stops, and an operator chooses** | Taken. [The manual](../../../internal/cluster/join/README.md#epochs-and-forks) has the three rules |
 
 **The cost.** A stray that has committed alone stops a sound store until one command, and then every watcher lists again. Only a replica with the cluster's random ID can do that.
 

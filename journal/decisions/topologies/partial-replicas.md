@@ -43,7 +43,7 @@ Only the last was built. The others fail on paper.
 | Each replica pulls filtered history, as a lagging replica borrows events | The upstream reads every write once for each replica. That was later measured for watches, below: 170 ns a write each, and a hundred fell behind |
 | **The upstream pushes effects into an ordinary file** | Chosen. Reads, scans, watches, rights, the sweep, the swap and the search for an upstream stay as they are |
 
-[Architecture](../../../docs/internals/topologies.md#partial-replicas) describes it. The smaller choices:
+[Architecture](../../../internal/cluster/follow/README.md#partial-replicas) describes it. The smaller choices:
 
 - **When to send a bare milestone.** One for each batch grows with the other writes. A timer delays every linearizable read by half its period. So one is sent with each read index, after each reply to that replica, and with each beat.
   Without the second, a keep-alive's header would put the present ahead of the file, and make most serializable reads linearizable.

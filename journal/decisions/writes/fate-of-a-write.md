@@ -22,7 +22,7 @@ Only the last was built. The others were weighed by argument.
 | A set of closed batches on the leader | It grows for as long as a term lasts. One index does the same |
 | **A stamp on each command, a note of each on every replica, and plain results** | Chosen |
 
-[Architecture](../../../docs/internals/writes.md#a-lost-reply) has the rules. These were not obvious:
+[Architecture](../../../internal/serve/write/README.md#a-lost-reply) has the rules. These were not obvious:
 
 - **Most replies are plain.** That of a put, or of a branch that only puts, follows from two bytes and the revision. So no applier builds a message for it, the leader returns about 12 bytes,
   and every replica can afford a note of every forwarded write: 32 bytes with no pointer. Only other replies need the sender to ask for witnesses beforehand.
