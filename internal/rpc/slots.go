@@ -3,7 +3,7 @@ package rpc
 // A handshake takes as much of a processor as twenty reads, and a fleet that reconnects asks for thousands at once.
 // So a handshake computes only while it holds a slot, and the slots follow the time that reads leave over. Up to half
 // of the processors have one. Half of the slots close whenever reads are delayed, and they open again one by one.
-// If even the last one is too much, it rests for half of the time.
+// If even the last one is too much, it rests for half of the time, or three quarters while reads are late.
 
 import (
 	"runtime"
@@ -13,21 +13,23 @@ import (
 
 	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
+	"github.com/swapline/swapline/internal/serve/admit"
 )
 
 // leastForRests is how many slots it takes for the last one to rest. A small replica lets clients in slowly as it is.
 const leastForRests = 2
 
 type handshakeSlots struct {
-	// hurtsReads reports whether reads have been waiting for processors since then.
-	hurtsReads func(since time.Time) bool
+	// readDelay grades how long reads have waited for processors since then.
+	readDelay func(since time.Time) admit.Delay
 
 	mu        sync.Mutex
 	all, open int
-	// restingSince is set while the last slot rests. It is when that last went back to work.
-	restingSince time.Time
-	reviewed     time.Time
-	free         []*cores.Turn
+	// rest is zero, or how long the last slot rests after each stint.
+	rest       time.Duration
+	stintBegan time.Time
+	reviewed   time.Time
+	free       []*cores.Turn
 	// begun wait for a later step, and go first: their first steps would otherwise be wasted.
 	// Both lists are in order of arrival.
 	begun, fresh []slotRequest
@@ -38,24 +40,21 @@ type slotRequest struct {
 	granted chan *cores.Turn
 }
 
-func newHandshakeSlots(hurtsReads func(since time.Time) bool) *handshakeSlots {
-	h := &handshakeSlots{hurtsReads: hurtsReads, open: 1, all: max(cores.Most()/2, 1)}
+func newHandshakeSlots(readDelay func(since time.Time) admit.Delay) *handshakeSlots {
+	h := &handshakeSlots{readDelay: readDelay, open: 1, all: max(cores.Most()/2, 1)}
 	for range h.all {
 		h.free = append(h.free, &cores.Turn{Rank: cores.Upkeep})
 	}
 	return h
 }
 
-// readsWaitForProcessors reports whether they have since then. With processors to spare,
+// readsWaitForProcessors grades how long they have since then. With processors to spare,
 // they have waited for something else, such as a disk, and fewer handshakes would not help.
-func (s *Server) readsWaitForProcessors(since time.Time) bool {
-	switch {
-	case !cores.Tight():
-		return false
-	case memory.Swapping():
-		return s.opts.Throttle.PeerDelayedSince(since)
+func (s *Server) readsWaitForProcessors(since time.Time) admit.Delay {
+	if !cores.Tight() {
+		return admit.NoDelay
 	}
-	return s.opts.Throttle.DelayedSince(since)
+	return s.opts.Throttle.DelaySince(since, memory.Swapping())
 }
 
 // take waits for a slot. Each has one cores.Turn, so the handshakes that pass
@@ -83,9 +82,9 @@ func (h *handshakeSlots) give(slot *cores.Turn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
-	if !h.restingSince.IsZero() && now.Sub(h.restingSince) >= slotRest {
-		h.restingSince = now.Add(slotRest)
-		time.AfterFunc(slotRest, func() { h.giveRested(slot) })
+	if h.rest > 0 && now.Sub(h.stintBegan) >= slotStint {
+		h.stintBegan = now.Add(h.rest)
+		time.AfterFunc(h.rest, func() { h.giveRested(slot) })
 		return
 	}
 	h.free = append(h.free, slot)
@@ -96,9 +95,7 @@ func (h *handshakeSlots) giveRested(slot *cores.Turn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Now()
-	if !h.restingSince.IsZero() {
-		h.restingSince = now
-	}
+	h.stintBegan = now
 	h.free = append(h.free, slot)
 	h.grant(now)
 }
@@ -114,26 +111,29 @@ func (h *handshakeSlots) grant(now time.Time) {
 	}
 }
 
-// review opens or closes slots, at most once in each slotReview. After a quiet spell it opens several.
+// review opens or closes slots, at most once in each slotReview.
 func (h *handshakeSlots) review(now time.Time) {
-	periods := int(now.Sub(h.reviewed) / slotReview)
-	if periods == 0 {
+	if now.Sub(h.reviewed) < slotReview {
 		return
 	}
-	hurts, resting := h.hurtsReads(now.Add(-slotReview)), !h.restingSince.IsZero()
-	switch {
-	case hurts && h.open > 1:
-		inUse := h.all - len(h.free)
-		h.open = max(min(h.open, inUse+1)/2, 1)
-	case hurts && !resting && h.all >= leastForRests:
-		h.restingSince = now
-	case !hurts && resting:
-		h.restingSince = time.Time{}
-	case !hurts:
-		// The process may be using fewer processors than it was given.
-		h.open = min(h.open+periods, h.all, max(runtime.GOMAXPROCS(0)/2, 1))
-	}
 	h.reviewed = now
+	delay, inUse := h.readDelay(now.Add(-slotReview)), h.all-len(h.free)
+	switch {
+	case delay == admit.NoDelay && h.rest == 0:
+		// A slot that nobody wants is closed. A crowd would otherwise begin with all of them, on every replica at once.
+		wanted := max(inUse+len(h.begun)+len(h.fresh), 1)
+		// The process may be using fewer processors than it was given.
+		h.open = min(h.open+1, wanted, h.all, max(runtime.GOMAXPROCS(0)/2, 1))
+	case h.open > 1:
+		h.open = max(min(h.open, inUse+1)/2, 1)
+	case h.all < leastForRests:
+	case h.rest > 0 && h.readDelay(now.Add(-longRestsFor)) == admit.LongDelay:
+		h.rest = longSlotRest
+	case delay == admit.NoDelay && h.rest == slotStint:
+		h.rest = 0
+	default:
+		h.rest = slotStint
+	}
 }
 
 // next removes the request that is served next. That is the oldest, unless the crowd has come to take over

@@ -108,6 +108,21 @@ func detach(conn net.Conn) (int, error) {
 	return fd, dupErr
 }
 
+// hasHungUp reports whether the other end is known to send nothing more.
+func hasHungUp(conn net.Conn) (hungUp bool) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // fails only once it is closed
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			hungUp = n > 0
+		})
+	}
+	return hungUp
+}
+
 // polledFD is a non-blocking socket that belongs to the poller.
 type polledFD struct {
 	poller *poller

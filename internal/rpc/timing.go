@@ -100,8 +100,11 @@ const (
 const (
 	// slotReview is a few read rounds, which show the effect of the last change.
 	slotReview = 25 * time.Millisecond
-	// A slot that rests does so for slotRest at a time, which Go's timers can keep to.
-	slotRest = 3 * time.Millisecond
+	// A slot that rests works for slotStint at a time, which Go's timers can keep to, and rests for as long.
+	slotStint = 3 * time.Millisecond
+	// For longRestsFor after reads have been late, it rests for longSlotRest instead.
+	longSlotRest = 3 * slotStint
+	longRestsFor = 3 * slotReview
 	// staleHandshake is a fifth of the time for which clients usually wait.
 	staleHandshake = time.Second
 )

@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -110,12 +112,19 @@ type handshakeConn struct {
 func (c *handshakeConn) Read(p []byte) (int, error) {
 	c.giveSlot()
 	n, err := c.Conn.Read(p)
-	if n > 0 && c.hasHello(p[:n]) {
-		c.slot = c.slots.take(c.begun)
-		c.begun = true
+	if n == 0 || !c.hasHello(p[:n]) {
+		return n, err
 	}
+	asked := time.Now()
+	c.slot = c.slots.take(c.begun)
+	if !c.begun && time.Since(asked) > staleHandshake && hasHungUp(c.Conn) {
+		return 0, errGaveUp // which saves the dearest step
+	}
+	c.begun = true
 	return n, err
 }
+
+var errGaveUp = errors.New("the client gave up before its handshake had a turn")
 
 // hasHello takes what has just been read, and reports whether the client's first record is whole.
 // That takes two reads or more, and until then there is nothing to compute.

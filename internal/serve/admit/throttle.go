@@ -46,8 +46,8 @@ type Throttle struct {
 	released  time.Time         // when that was
 	lastRead  time.Time
 	strained  time.Time
-	// These are for DelayedSince and PeerDelayedSince.
-	delayed, peerDelayed time.Time
+	// delayed is when reads last waited in each place for over noticedDelay, twice that and four times that.
+	delayed [AfterIndex + 1][3]time.Time
 }
 
 // Note takes how long reads have just waited in one place.
@@ -64,11 +64,10 @@ func (t *Throttle) Note(q Place, delay time.Duration, now time.Time) {
 	}
 	if q != OnLinks && delay > strainedDelay && now.Sub(t.lastRead) < shortFor {
 		t.strained = now
-		if delay > noticedDelay {
-			t.delayed = now
-		}
-		if delay > 2*noticedDelay || delay > noticedDelay && q == InSockets {
-			t.peerDelayed = now
+		for doublings := range t.delayed[q] {
+			if delay > noticedDelay<<doublings {
+				t.delayed[q][doublings] = now
+			}
 		}
 	}
 	switch since := &t.slowSince[q]; {
@@ -101,19 +100,29 @@ func (t *Throttle) Strained() bool {
 	return time.Since(t.strained) < strainedFor
 }
 
-// DelayedSince reports whether reads have had to wait since then, and so long that more of it would make them late.
-func (t *Throttle) DelayedSince(then time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.delayed.After(then)
-}
+// A Delay grades how long reads have waited.
+type Delay int
 
-// PeerDelayedSince is DelayedSince for a replica whose reads a peer answers.
-// After their index they wait there too, so they may take twice as long.
-func (t *Throttle) PeerDelayedSince(then time.Time) bool {
+// The grades.
+const (
+	NoDelay      Delay = iota
+	NoticedDelay       // more of it would make them late
+	LongDelay          // twice that, which has made some late
+)
+
+// DelaySince returns the worst delay of reads since then. throughPeer is for a replica whose
+// reads a peer answers. After their index they wait there too, so they may take twice as long.
+func (t *Throttle) DelaySince(then time.Time, throughPeer bool) (worst Delay) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.peerDelayed.After(then)
+	inSockets, afterIndex := t.delayed[InSockets][:], t.delayed[AfterIndex][:]
+	if throughPeer {
+		afterIndex = afterIndex[1:]
+	}
+	for worst < LongDelay && (inSockets[worst].After(then) || afterIndex[worst].After(then)) {
+		worst++
+	}
+	return worst
 }
 
 // NoteHeld takes how long a client has been left without a connection on purpose, until now.

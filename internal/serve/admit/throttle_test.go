@@ -137,19 +137,20 @@ func TestReadsThatAPeerAnswersMayWaitLongerAfterTheirIndex(t *testing.T) {
 	for _, c := range []struct {
 		place       Place
 		delay       time.Duration
-		here, there bool
+		here, there Delay
 	}{
-		{AfterIndex, noticedDelay, false, false}, {AfterIndex, 2 * noticedDelay, true, false},
-		{AfterIndex, 3 * noticedDelay, true, true}, {InSockets, 2 * noticedDelay, true, true},
-		{OnLinks, 3 * noticedDelay, false, false},
+		{AfterIndex, noticedDelay, NoDelay, NoDelay}, {AfterIndex, 2 * noticedDelay, NoticedDelay, NoDelay},
+		{AfterIndex, 3 * noticedDelay, LongDelay, NoticedDelay}, {AfterIndex, 5 * noticedDelay, LongDelay, LongDelay},
+		{InSockets, 2 * noticedDelay, NoticedDelay, NoticedDelay}, {InSockets, 3 * noticedDelay, LongDelay, LongDelay},
+		{OnLinks, 3 * noticedDelay, NoDelay, NoDelay},
 	} {
 		var throttle Throttle
 		throttle.Note(AfterIndex, 0, now) // there are reads
 		throttle.Note(c.place, c.delay, now)
-		if throttle.DelayedSince(before) != c.here || throttle.PeerDelayedSince(before) != c.there {
+		if throttle.DelaySince(before, false) != c.here || throttle.DelaySince(before, true) != c.there {
 			t.Errorf("%+v is judged wrongly", c)
 		}
-		if throttle.DelayedSince(now) {
+		if throttle.DelaySince(now, false) != NoDelay {
 			t.Errorf("%+v still counts afterwards", c)
 		}
 	}
