@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/memory"
 )
 
 // servedPerTurn is how many outboxes a sender serves before it lets other goroutines run.
 const servedPerTurn = 32
+
+// A busy replica has a crowd's events out within dueSpreads times their spread, with as few senders as that takes.
+const dueSpreads = 1.75
 
 // senders write what outboxes hold to their connections, as far as that needs no waiting. A goroutine for
 // each would put thousands ahead of every read at a broadcast. Crowds have a lane to themselves, so they delay no other watcher.
@@ -32,6 +36,7 @@ type lane struct {
 	mu      sync.Mutex
 	waiting []waitingOutbox
 	senders int
+	cost    time.Duration // a moving average of what one outbox takes a sender
 }
 
 type waitingOutbox struct {
@@ -48,10 +53,24 @@ func (l *lane) add(o *outbox) {
 }
 
 func (l *lane) hire(now time.Time) {
-	if l.senders == 0 || l.overdue(now) > l.patience*time.Duration(l.senders) && l.senders < runtime.GOMAXPROCS(0)/l.share {
+	if l.senders == 0 || l.needsHelp(now) && l.senders < runtime.GOMAXPROCS(0)/l.share {
 		l.senders++
 		go l.send()
 	}
+}
+
+// needsHelp needs mu, an outbox and a sender.
+func (l *lane) needsHelp(now time.Time) bool {
+	return l.overdue(now) > l.patience*time.Duration(l.senders) && !l.onTime(now)
+}
+
+// onTime reports whether the senders will be through before the oldest outbox is due. It needs what needsHelp does.
+func (l *lane) onTime(now time.Time) bool {
+	if l.spread == nil {
+		return false
+	}
+	left := l.cost * time.Duration(len(l.waiting)) / time.Duration(l.senders)
+	return float64(now.Sub(l.waiting[0].since)+left) < dueSpreads*float64(l.spread())
 }
 
 // overdue returns how long past the spread the oldest outbox has waited. It needs mu, and an outbox.
@@ -63,29 +82,43 @@ func (l *lane) overdue(now time.Time) time.Duration {
 	return waited - l.spread()
 }
 
-func (l *lane) mayRest() bool {
+func (l *lane) mayRest(now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.waiting) > 0 && l.overdue(time.Now()) < 0
+	return len(l.waiting) > 0 && l.overdue(now) < 0 && l.onTime(now)
+}
+
+// noteTurn takes how long servedPerTurn outboxes took, with the wait for a processor.
+func (l *lane) noteTurn(took time.Duration) {
+	const weight = 64 // so that one stall hires nobody
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cost += (took/servedPerTurn - l.cost) / weight
 }
 
 func (l *lane) send() {
 	var scratch []Response
-	for served, rested := 1, time.Now(); ; served++ {
-		o := l.next()
-		if o == nil {
-			return
-		}
-		if o.serve(l, &scratch); served%servedPerTurn != 0 {
-			continue
-		}
-		if time.Since(rested) >= spreadStint && l.mayRest() {
+	rested := time.Now()
+	for began := rested; l.takeTurn(&scratch); began = time.Now() {
+		runtime.Gosched()
+		l.noteTurn(time.Since(began))
+		if time.Since(rested) >= spreadStint && l.mayRest(time.Now()) {
 			time.Sleep(spreadStint)
 			rested = time.Now()
-		} else {
-			runtime.Gosched()
 		}
 	}
+}
+
+// takeTurn reports false to a sender that is no longer needed.
+func (l *lane) takeTurn(scratch *[]Response) bool {
+	for range servedPerTurn {
+		o := l.next()
+		if o == nil {
+			return false
+		}
+		o.serve(l, scratch)
+	}
+	return true
 }
 
 // next returns nil to a sender that is no longer needed.
@@ -98,6 +131,7 @@ func (l *lane) next() (o *outbox) {
 	}
 	o, l.waiting[0], l.waiting = l.waiting[0].outbox, waitingOutbox{}, l.waiting[1:]
 	if len(l.waiting) > 0 {
+		memory.PrefetchToChange(l.waiting[0].outbox)
 		l.hire(time.Now())
 	}
 	return o
