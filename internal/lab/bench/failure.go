@@ -80,6 +80,7 @@ func (r *run) failLeader(ctx context.Context) error {
 	case kill:
 		r.leader.Node.Kill()
 	}
+	r.profileOne(ctx, "failure-survivor", r.bystander(), r.Settle)
 	return nil
 }
 
@@ -130,6 +131,9 @@ func (r *run) rollThrough(ctx context.Context) error {
 	}
 	for _, replica := range slices.Backward(r.bed.Replicas) {
 		limited, cancel := context.WithTimeout(ctx, r.DrainOver+r.CatchUp)
+		if replica == r.bed.Replicas[0] && len(r.bed.Replicas) > 1 { // the one before is taking its clients back
+			r.profileOne(ctx, "restarted", r.bed.Replicas[1], r.DrainOver)
+		}
 		err := restart(limited, replica)
 		if cancel(); err != nil {
 			return err
@@ -162,6 +166,9 @@ func (r *run) drainAndRestart(ctx context.Context, replica *testbed.Replica) err
 	}
 	if err := replica.Node.Terminate(ctx); err != nil {
 		return err
+	}
+	if r.UpgradeTo != "" {
+		replica.Node.Command = strings.Fields(r.UpgradeTo)
 	}
 	return startAndAwait(ctx, []*cluster.Node{replica.Node})
 }
@@ -203,6 +210,7 @@ func (r *run) cutPower(ctx context.Context) error {
 	}
 	r.result.Timeline.Serving = r.now()
 	r.result.Timeline.CaughtUp = r.now()
+	r.profile(ctx, "cold", r.Settle/4)
 	return nil
 }
 

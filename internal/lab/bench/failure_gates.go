@@ -47,12 +47,14 @@ func (r *Result) leaderBlow() (blow, bool) {
 // ridesOut reports whether the run's fault is judged by failureGates, and not by the latencies throughout.
 func (r *Result) ridesOut() bool {
 	_, atLeader := r.leaderBlow()
-	return atLeader || r.Fault == DarkZone || r.Fault == RollingRestart || r.Fault == PowerCut || r.Fault == Overload
+	return atLeader || r.Fault.stalls() || r.Fault == DarkZone || r.Fault == RollingRestart || r.Fault == PowerCut || r.Fault == Overload
 }
 
 func failureGates(r *Result, s Summary) []Gate {
 	t := r.Timeline
 	switch how, atLeader := r.leaderBlow(); {
+	case r.Fault.stalls():
+		return stallGates(r, s)
 	case atLeader && how == hang:
 		return writeGates(r, s, diskPause)
 	case atLeader:
@@ -116,14 +118,16 @@ func recoveryGates(r *Result) []Gate {
 	if !judged {
 		return nil
 	}
-	return windowGates(r.Record, window, "afterwards", r.Fault.Swaps())
+	return windowGates(r.Record, window, "afterwards", r.Fault.Swaps() || r.Fault.stalls())
 }
 
 func (r *Result) recoveredWindow() (_ record.Window, judged bool) {
 	t := r.Timeline
 	switch how, atLeader := r.leaderBlow(); {
-	case atLeader && how == kill:
+	case atLeader && how == kill, r.Fault == StallLeader:
 		return upTo(max(t.Away, t.Mishap)+leaderPause, t.End), true
+	case r.Fault == StallFollower:
+		return upTo(t.Away, t.End), true
 	case r.Fault == PowerCut:
 		return upTo(t.Returned+coldStart, t.End), true
 	}

@@ -36,6 +36,10 @@ func TestWhatRidingOutAFailureTakes(t *testing.T) {
 		{fault: Overload, from: away, until: away + 6*time.Second, change: note(record.Read, returned+4*time.Second, time.Second, nil)},
 		{fault: Overload, from: away, until: away + 7*time.Second, fails: "overload: write keeps 80% of its rate"},
 		{fault: Overload, change: note(record.Read, returned+5*time.Second, time.Second, nil), fails: "recovered within 5s"},
+		{fault: StallLeader, from: away + 2*time.Second, until: away + 3*time.Second},
+		{fault: StallLeader, from: away, until: away + 1100*time.Millisecond, fails: "writes are back within 1s"},
+		{fault: StallLeader, change: func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 }, fails: "the replica catches up"},
+		{fault: StallFollower, change: func(r *Result, _ observer) { r.Elections = 1 }, fails: "no election"},
 		{fault: PowerCut, from: away, until: returned + time.Second},
 		{fault: PowerCut, from: away, until: end, fails: "serving within 10s"},
 	} {
@@ -92,6 +96,7 @@ func TestAFleetIsExcusedOnlyWhatAKillMustCost(t *testing.T) {
 		{fault: KillLeader, slowRead: away + 750*time.Millisecond, cancelled: 1, orphans: 1},
 		{fault: KillLeader, slowRead: away + time.Second, fails: late},
 		{fault: KillLeader, slowRead: away, cancelled: 2, orphans: 1, fails: behind},
+		{fault: StallFollower, slowRead: away, fails: late},
 		{fault: PowerCut, slowRead: returned + 9*time.Second},
 		{fault: PowerCut, slowRead: returned + 10*time.Second, fails: late},
 		{fault: Pause, slowRead: away, cancelled: 1, orphans: 1, fails: behind},
@@ -112,6 +117,39 @@ func TestAFleetIsExcusedOnlyWhatAKillMustCost(t *testing.T) {
 		}
 		if fails != c.fails {
 			t.Errorf("with %s, %q fails, want %q", c.fault, fails, c.fails)
+		}
+	}
+}
+
+func TestEachSwapOfALongRunIsJudged(t *testing.T) {
+	const first, round = "swap 1 passes the same gates", 10 * time.Second
+	for name, c := range map[string]struct {
+		slowRead, caughtUp time.Duration
+		installs           int
+		fails              string
+	}{
+		"held":               {caughtUp: 7 * time.Second, installs: 2},
+		"a late read":        {slowRead: time.Second, caughtUp: 7 * time.Second, installs: 2, fails: first},
+		"no catch-up":        {installs: 2, fails: first},
+		"an install is lost": {caughtUp: 7 * time.Second, installs: 1, fails: "one install"},
+	} {
+		s := swapWith(func(r *Result, observe observer) {
+			later := func(at time.Duration) Timeline {
+				return Timeline{
+					Steady: record.Window{From: at, To: at + 4*time.Second},
+					Away:   at + 4*time.Second, Returned: at + 6*time.Second, CaughtUp: at + 7*time.Second, End: at + round,
+				}
+			}
+			r.Earlier, r.Timeline = []Timeline{later(0)}, later(round)
+			r.Earlier[0].CaughtUp, r.Replicas = c.caughtUp, []Trace{{Victim: true, Installs: c.installs}}
+			observe(record.Wait, 8*time.Second, c.slowRead, nil)
+		})
+		var fails string
+		for _, gate := range failed(s.Gates) {
+			fails += gate.Name
+		}
+		if fails != c.fails || len(s.Trend) != 2 {
+			t.Errorf("%s: %q fails, want %q; the trend has %d parts", name, fails, c.fails, len(s.Trend))
 		}
 	}
 }

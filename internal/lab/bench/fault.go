@@ -76,6 +76,8 @@ func (r *run) inject(ctx context.Context) error {
 	switch r.Fault {
 	case KillLeader, SilenceLeader, HangLeader:
 		return r.failLeader(ctx)
+	case StallLeader, StallFollower:
+		return r.stallDisk(ctx)
 	case DarkZone:
 		return r.darkenZone(ctx)
 	case RollingRestart:

@@ -26,8 +26,10 @@ const (
 	Partition      Fault = "partition" // cut it off from its peers instead
 	Outside        Fault = "outside"   // hooks or somebody else take it away and bring it back
 	KillLeader     Fault = "kill-leader"
-	SilenceLeader  Fault = "silence-leader"  // freeze it
-	HangLeader     Fault = "hang-leader"     // no sync of its disk returns
+	SilenceLeader  Fault = "silence-leader" // freeze it
+	HangLeader     Fault = "hang-leader"    // no sync of its disk returns
+	StallLeader    Fault = "stall-leader"   // the same, but only for the outage
+	StallFollower  Fault = "stall-follower"
 	DarkZone       Fault = "dark-zone"       // freeze the leader and one more voter, and later restart them
 	RollingRestart Fault = "rolling-restart" // drain and restart each replica in turn
 	Restart        Fault = "restart"         // kill a follower and start it again at once
@@ -57,7 +59,7 @@ func (f Fault) hitsLeader() bool {
 
 // Script is the course of a run.
 type Script struct {
-	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,silence-leader,hang-leader,dark-zone,restart,rolling-restart,power-cut,reconnect,overload,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
+	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,silence-leader,hang-leader,stall-leader,stall-follower,dark-zone,restart,rolling-restart,power-cut,reconnect,overload,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
 	Warmup     time.Duration `group:"Course" default:"3s" help:"Traffic before anything is measured."`
 	Steady     time.Duration `group:"Course" default:"20s" help:"Measured traffic before the fault."`
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that. Zero leaves the log to the server's defaults."`
@@ -72,9 +74,11 @@ type Script struct {
 	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor,hang-leader" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
 	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"A shell command to take $VICTIM away."`
 	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"A shell command that brings it back."`
-	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark or an overload lasts."`
+	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark, a disk stalls or an overload lasts."`
 	Overload   float64       `group:"Course" default:"2" help:"For --fault overload: what the reads, writes and keep-alives are multiplied by."`
 	DrainOver  time.Duration `group:"Course" default:"10s" help:"For --fault rolling-restart: the time over which each replica moves its clients."`
+	UpgradeTo  string        `group:"Course" placeholder:"COMMAND" help:"For --fault rolling-restart: the server that each replica restarts as."`
+	Swaps      int           `group:"Course" default:"1" help:"For --fault pause or partition: how many times to play the steady stretch and the swap."`
 }
 
 // Generator says where the load runs.
@@ -184,6 +188,10 @@ func (o Options) check() error {
 		return errors.New("a fault needs writes; use --fault none")
 	case o.Mishap.happens() && (o.Replicas < fullSet || (o.Fault != Pause && o.Fault != Partition)):
 		return errors.New("--mishap needs five replicas, and --fault pause or partition")
+	case o.Swaps < 1 || o.Swaps > 1 && (o.Fault != Pause && o.Fault != Partition || o.Mishap.happens()):
+		return errors.New("--swaps is a count from 1 up, and needs --fault pause or partition with no mishap")
+	case o.UpgradeTo != "" && (running || o.Fault != RollingRestart):
+		return errors.New("--upgrade-to needs --fault rolling-restart, in a cluster that the benchmark starts")
 	case o.LinkRate != 0 && o.Fault != Partition:
 		return errors.New("--link-rate needs --fault partition")
 	case (o.AwayHook == "") != (o.ReturnHook == ""):

@@ -34,9 +34,19 @@ func (r *run) overload(ctx context.Context) error {
 	return r.sleepUntil(ctx, t.Returned+overloadRecovery)
 }
 
+func (t Timeline) overloadWindow() record.Window {
+	return record.Window{From: t.Away.Truncate(record.SlotLength), To: t.Returned.Truncate(record.SlotLength)}
+}
+
+// heldThroughOverload reports whether the multiplied load kept every limit, and so tested nothing.
+func (r *Result) heldThroughOverload() bool {
+	window := r.Timeline.overloadWindow()
+	return window.Length() > 0 && len(failed(windowGates(r.Record, window, "", false))) == 0
+}
+
 func overloadGates(r *Result) (list []Gate) {
 	t := r.Timeline
-	overload := record.Window{From: t.Away.Truncate(record.SlotLength), To: t.Returned.Truncate(record.SlotLength)}
+	overload := t.overloadWindow()
 	for _, kind := range []record.Kind{record.Read, record.Write, record.KeepAlive, record.Page} {
 		served := func(window record.Window) float64 {
 			sum := r.Record.Sum(window, kind)

@@ -174,6 +174,9 @@ func (r *Result) doubts() (doubts []string) {
 	if backlog := s.During.Latency[record.Backlog].P99; backlog > longestWait {
 		doubts = append(doubts, fmt.Sprintf("The load generator thinned the crowd: it dialled %s late.", Short(backlog)))
 	}
+	if r.Fault == Overload && r.heldThroughOverload() {
+		doubts = append(doubts, "This was no overload, since all of it was held. Raise --machines or --overload.")
+	}
 	if s.GeneratorLimited {
 		doubts = append(doubts, "The load generator may have been the limit, and not the servers. Give it more cores.")
 	} else if s.Lagged {
@@ -197,6 +200,14 @@ func (r *Result) writeVerdict(out io.Writer) {
 	fmt.Fprintln(out)
 	if s.Serving > 0 {
 		fmt.Fprintf(out, "Serving %s after its restart\n", Short(s.Serving))
+	}
+	if r.Fault == RollingRestart && s.WritesResumed > 0 {
+		fmt.Fprintf(out, "The longest pause in writes: %s\n", Short(s.WritesResumed))
+	}
+	if r.Fault == PowerCut && s.Serving > 0 {
+		serving := record.Window{From: r.Timeline.Serving + record.SlotLength - 1, To: r.Timeline.End}
+		fmt.Fprintf(out, "The longest read from then on: %s, and at a bystander %s\n",
+			Short(r.Record.Sum(serving, record.Wait).Max), Short(r.Record.Sum(serving, record.Bystander).Max))
 	}
 	if r.Broken != "" {
 		return

@@ -33,11 +33,12 @@ type Result struct {
 	Copy   int `json:"copy"`
 	Copies int `json:"copies"`
 
-	Timeline    Timeline `json:"timeline"`
-	Compactions int      `json:"compactions"`
-	Elections   int      `json:"elections"`        // terms that passed
-	Broken      string   `json:"broken,omitempty"` // why the run could not be finished
-	KeptIn      string   `json:"kept_in,omitempty"`
+	Timeline    Timeline   `json:"timeline"`
+	Earlier     []Timeline `json:"earlier,omitempty"` // the rounds before that one, with --swaps
+	Compactions int        `json:"compactions"`
+	Elections   int        `json:"elections"`        // terms that passed
+	Broken      string     `json:"broken,omitempty"` // why the run could not be finished
+	KeptIn      string     `json:"kept_in,omitempty"`
 	// StolenCores is how many processors, on average, were kept waiting by the machine's host.
 	StolenCores float64 `json:"stolen_cores,omitempty"`
 	// Relay is the work of delaying packets between the zones, which is done on the replicas' processors.

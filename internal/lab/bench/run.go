@@ -232,7 +232,7 @@ func (r *run) settings() testbed.Settings {
 		Proxy:      r.needsProxies(),
 		Profiles:   r.Profiles != "",
 		WholeFiles: r.WholeFiles || r.Mishap.happens(), // which needs a transfer that lasts
-		Troubles:   how == hang,
+		Troubles:   how == hang || r.Fault.stalls(),
 		PreferZone: r.Fault == DarkZone || r.Fault == RollingRestart,
 		Roles:      testbed.Roles{Common: fleet.CommonPrefixes, Own: r.dataset().RackPrefix},
 		Relay:      r.Relay,
@@ -361,7 +361,7 @@ func (r *run) startTraffic(ctx context.Context) error {
 	if r.Profiles != "" {
 		plan.Profile = r.profilePath("worker")
 	}
-	if r.Fault.Swaps() || r.aimed() {
+	if r.Fault.Swaps() || r.Fault.stalls() || r.aimed() {
 		plan.Victim = r.victim.Endpoint
 	}
 	r.result.Start = r.start
@@ -371,15 +371,15 @@ func (r *run) startTraffic(ctx context.Context) error {
 	return r.sleepUntil(ctx, 0)
 }
 
-// follow plays the script, and writes down when each thing happened.
-func (r *run) follow(ctx context.Context) error {
+// playRound plays the script from that time on, and writes down when each thing happened.
+func (r *run) playRound(ctx context.Context, from time.Duration) error {
 	r.enter(Steady)
-	r.result.Timeline.Steady = record.Window{From: r.Warmup, To: r.Warmup + r.Steady}
-	if err := r.sleepUntil(ctx, r.Warmup); err != nil {
+	r.result.Timeline.Steady = record.Window{From: from, To: from + r.Steady}
+	if err := r.sleepUntil(ctx, from); err != nil {
 		return err
 	}
 	r.profile(ctx, "steady", r.Steady)
-	if err := r.sleepUntil(ctx, r.Warmup+r.Steady); err != nil {
+	if err := r.sleepUntil(ctx, from+r.Steady); err != nil {
 		return err
 	}
 	if err := r.heldSoFar(ctx); err != nil {

@@ -120,7 +120,7 @@ func summarize(r *Result) Summary {
 	}
 	s.WorstSecondP99 = r.Record.WorstSecond(window, record.Read, 0.99)
 	s.CatchUp, s.Serving = max(t.CaughtUp-t.Returned, 0), max(t.Serving-t.Returned, 0)
-	if _, atLeader := r.leaderBlow(); atLeader || r.Fault == DarkZone {
+	if _, atLeader := r.leaderBlow(); atLeader || r.Fault == DarkZone || r.Fault == RollingRestart {
 		s.WritesResumed = longestPause(r.Record, record.Window{From: max(t.Away, t.Mishap), To: t.End})
 	}
 	for _, trace := range r.Replicas {
@@ -223,6 +223,7 @@ func gates(r *Result, s Summary) []Gate {
 		})
 	}
 	list = append(list, failureGates(r, s)...)
+	list = append(list, earlierGates(r)...)
 	if r.Load.roams() {
 		list = append(list, roamingGates(r)...)
 	}
@@ -253,14 +254,10 @@ func replicaGates(r *Result, s Summary) []Gate {
 	case r.Mishap.happens():
 		list = append(list, Gate{"an install", s.Installs > 0, installs}, Gate{"the mishap strikes in the swap", r.Casualty != "", r.Casualty})
 	case r.Fault.Swaps():
-		list = append(list, Gate{"one install", s.Installs == 1 && s.OtherInstalls == 0, installs})
+		list = append(list, Gate{"one install", s.Installs == 1+len(r.Earlier) && s.OtherInstalls == 0, installs})
 	}
 	if r.Fault.hitsReplica() {
-		detail := "never"
-		if s.CatchUp > 0 {
-			detail = "in " + Short(s.CatchUp)
-		}
-		list = append(list, Gate{"the replica catches up", s.CatchUp > 0, detail})
+		list = append(list, Gate{"the replica catches up", s.CatchUp > 0, describeCatchUp(s.CatchUp)})
 	}
 	return list
 }

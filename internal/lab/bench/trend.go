@@ -20,14 +20,28 @@ type Period struct {
 	Log  testbed.Bytes `json:"log"`
 }
 
-func trend(r *Result) (periods []Period) {
+// trendWindows has the steady stretch of each round, or else the parts of the only one.
+func trendWindows(r *Result) (windows []record.Window) {
 	steady := r.Timeline.Steady
+	if len(r.Earlier) > 0 {
+		for _, t := range r.Earlier {
+			windows = append(windows, t.Steady)
+		}
+		return append(windows, steady)
+	}
 	if steady.Length() < shortestTrend {
 		return nil
 	}
 	length := steady.Length() / trendPeriods
 	for i := range time.Duration(trendPeriods) {
-		p := Period{Stretch: stretch(r, record.Window{From: steady.From + i*length, To: steady.From + (i+1)*length})}
+		windows = append(windows, record.Window{From: steady.From + i*length, To: steady.From + (i+1)*length})
+	}
+	return windows
+}
+
+func trend(r *Result) (periods []Period) {
+	for _, window := range trendWindows(r) {
+		p := Period{Stretch: stretch(r, window)}
 		for _, trace := range r.Replicas {
 			for _, sample := range diskSamplesWithin(trace.Disk, p.Window) {
 				p.File, p.Log = max(p.File, sample.FileSize), max(p.Log, sample.LogSize)
@@ -42,7 +56,7 @@ func writeTrend(out io.Writer, periods []Period) {
 	if len(periods) == 0 {
 		return
 	}
-	fmt.Fprintln(out, "\nThe same, part by part")
+	fmt.Fprintln(out, "\nSteady traffic, part by part")
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "until\tread p99\tlongest\twrite p99\twatch p99\tcores\tmemory\tfile\tlog\t\n")
 	for _, p := range periods {

@@ -29,7 +29,8 @@ type Node struct {
 	ClientURL   string
 	PeerURL     string // as advertised: the proxy's, if there is one
 	DataDir     string
-	LogPath     string // standard output and error of every run, appended
+	LogPath     string   // standard output and error of every run, appended
+	Command     []string // if set, it replaces Options.Command at the next start
 
 	cluster       *Cluster
 	namespace     *os.File // of its host; nil on loopback
@@ -49,6 +50,9 @@ func (n *Node) Start() error { return n.StartWith(nil, nil) }
 // StartWith is Start with more flags and environment, for this run only.
 func (n *Node) StartWith(flags, env []string) error {
 	options := n.cluster.options
+	if n.Command != nil {
+		options.Command = n.Command
+	}
 	argv := slices.Concat(options.Command, n.Flags(), flags)
 	if options.WholeFiles {
 		options.Env = slices.Concat([]string{"SWAPLINE_WHOLE_FILES=true"}, options.Env)

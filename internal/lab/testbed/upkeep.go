@@ -38,10 +38,15 @@ func (t *Testbed) troubleDir(index int) string {
 	return filepath.Join(t.Dir, fmt.Sprint("troubles-", index))
 }
 
-// HangDisk makes every sync of a replica wait for good. It needs Settings.Troubles.
-func (t *Testbed) HangDisk(r *Replica) error {
-	return os.MkdirAll(filepath.Join(t.troubleDir(r.Node.Index), string(trouble.HungDisk)), 0o700)
+func (t *Testbed) hungDiskPath(r *Replica) string {
+	return filepath.Join(t.troubleDir(r.Node.Index), string(trouble.HungDisk))
 }
+
+// HangDisk makes every sync of a replica wait, until FreeDisk. It needs Settings.Troubles.
+func (t *Testbed) HangDisk(r *Replica) error { return os.MkdirAll(t.hungDiskPath(r), 0o700) }
+
+// FreeDisk lets those syncs go on.
+func (t *Testbed) FreeDisk(r *Replica) error { return os.Remove(t.hungDiskPath(r)) }
 
 // Drain moves a replica's clients away, and waits until it is safe to stop.
 func (t *Testbed) Drain(ctx context.Context, r *Replica, over time.Duration) error {
