@@ -36,6 +36,8 @@ const (
 	// It also has two reserves, each reserveShare of its full size if that much is spare. One lets a collection
 	// be put off, and the other is for what is allocated during it.
 	reserveShare = 0.2
+	// With those and what is live, it comes to about advisedShare times the memory that is spare.
+	advisedShare = 1.5
 
 	// In a swap, any other heap keeps the runtime within swapGrowth times the memory that it held before. It would
 	// otherwise take the swap's garbage for a heavy load. But it may always grow to leastGrowth times what is
@@ -58,13 +60,26 @@ func paceCollector(ctx context.Context, voterAway func() bool) {
 	p := &pacer{last: time.Now(), givenLimit: memory.Limit(), voterAway: voterAway}
 	defer p.set(heapPlan{})
 	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap))
+	advised := !hugePagesOnRequest()
 	for p.awaitCollection(ctx) {
 		plan := p.measure().plan(small, spare)
+		if plan.reserve > 0 && !advised {
+			p.prepareRoom(int64(advisedShare * spare))
+			advised = true
+		}
 		if memory.Swapping() {
 			plan.heldBeforeSwap = p.plan.heldBeforeSwap
 		}
 		p.set(plan)
 	}
+}
+
+// prepareRoom asks for huge pages before a heap that has become dear first fills its room. Merging them afterwards
+// takes a minute. Until then requests cost more, and a replica that is killed takes 0.3 s longer to close its sockets.
+func (p *pacer) prepareRoom(bytes int64) {
+	p.set(heapPlan{}) // the last plan's soft limit would count the room as used
+	adviseGrowth(bytes)
+	p.allocated = readMetrics(allocatedMetric)[0]
 }
 
 // nextCollection is closed some time after one has ended.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime/debug"
 	"time"
 	"unsafe"
 
@@ -19,12 +20,33 @@ const (
 	hugePage = 2 << 20
 	// A replica is busy if it uses this share of a core.
 	mergeShare = 0.5
+	// advisedPiece is the most that adviseGrowth may touch: Go clears all of an allocation if any part was used before.
+	advisedPiece = 32 << 20
 )
+
+// hugePagesOnRequest reports whether the kernel gives them only to memory that asks.
+func hugePagesOnRequest() bool {
+	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	return bytes.Contains(setting, []byte("[madvise]"))
+}
+
+// adviseGrowth has the next bytes by which the heap grows come in huge pages. It takes no memory yet, but costs a collection.
+// Go forgets any advice when it maps more of its heap, so it is made to map that much now.
+func adviseGrowth(bytes int64) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	pieces := make([][]byte, bytes/advisedPiece)
+	for i := range pieces {
+		pieces[i] = make([]byte, advisedPiece)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // without it, the pages are merged later
+	}
+	clear(pieces)
+	debug.FreeOSMemory()
+}
 
 // useHugePages merges a busy replica's memory into huge pages until ctx ends, where the kernel
 // gives them only on request. That spares most walks of the page tables: see journal/decisions/load/huge-pages.md.
 func useHugePages(ctx context.Context) {
-	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
+	if !hugePagesOnRequest() {
 		return
 	}
 	for used, wasBusy := cores.ProcessTime(), false; wait.Beat(ctx, mergePeriod); {

@@ -1,11 +1,11 @@
 package server
 
 import (
-	"bytes"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -23,7 +23,7 @@ func hugeKilobytes(t *testing.T) int {
 }
 
 func TestOnlyResidentMemoryIsMergedIntoHugePages(t *testing.T) {
-	if setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(setting, []byte("[madvise]")) {
+	if !hugePagesOnRequest() {
 		t.Skip("the kernel decides by itself")
 	}
 	const size = 16 * hugePage
@@ -56,4 +56,30 @@ func TestOnlyResidentMemoryIsMergedIntoHugePages(t *testing.T) {
 	if count := len(slices.DeleteFunc(resident, func(in byte) bool { return in == 0 })); count > size/page/2 {
 		t.Errorf("%d pages are resident, of which %d were touched", count, size/page/2)
 	}
+}
+
+func TestTheHeapGrowsIntoMemoryThatAsksForHugePages(t *testing.T) {
+	if !hugePagesOnRequest() {
+		t.Skip("the kernel decides by itself")
+	}
+	const size = 8 * advisedPiece
+	before := heldMemory()
+	adviseGrowth(size)
+	if taken := heldMemory() - before; taken > size/2 {
+		t.Errorf("the advice took %d bytes", taken)
+	}
+	grown := make([]byte, advisedPiece)
+	mappings, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Skip(err)
+	}
+	middle := uint64(uintptr(unsafe.Pointer(&grown[len(grown)/2])))
+	for _, m := range regexp.MustCompile(`(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?^VmFlags:([^\n]*)`).FindAllStringSubmatch(string(mappings), -1) {
+		from, _ := strconv.ParseUint(m[1], 16, 64)
+		to, _ := strconv.ParseUint(m[2], 16, 64)
+		if from <= middle && middle < to && strings.Contains(m[3], " hg") {
+			return
+		}
+	}
+	t.Error("a new allocation is in memory that has not asked")
 }
