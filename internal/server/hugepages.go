@@ -30,8 +30,8 @@ func hugePagesOnRequest() bool {
 	return bytes.Contains(setting, []byte("[madvise]"))
 }
 
-// adviseGrowth has the next bytes by which the heap grows come in huge pages. It takes no memory yet, but costs a collection.
-// Go forgets any advice when it maps more of its heap, so it is made to map that much now.
+// adviseGrowth has the next bytes by which the heap grows come in huge pages. It takes no memory yet,
+// but costs a collection. Go forgets any advice when it maps more of its heap, so it is made to map that much now.
 func adviseGrowth(bytes int64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	pieces := make([][]byte, bytes/advisedPiece)

@@ -74,7 +74,8 @@ func TestTheHeapGrowsIntoMemoryThatAsksForHugePages(t *testing.T) {
 		t.Skip(err)
 	}
 	middle := uint64(uintptr(unsafe.Pointer(&grown[len(grown)/2])))
-	for _, m := range regexp.MustCompile(`(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?^VmFlags:([^\n]*)`).FindAllStringSubmatch(string(mappings), -1) {
+	mapping := regexp.MustCompile(`(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?^VmFlags:([^\n]*)`)
+	for _, m := range mapping.FindAllStringSubmatch(string(mappings), -1) {
 		from, _ := strconv.ParseUint(m[1], 16, 64)
 		to, _ := strconv.ParseUint(m[2], 16, 64)
 		if from <= middle && middle < to && strings.Contains(m[3], " hg") {

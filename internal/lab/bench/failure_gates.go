@@ -47,7 +47,7 @@ func (r *Result) leaderBlow() (blow, bool) {
 // ridesOut reports whether the run's fault is judged by failureGates, and not by the latencies throughout.
 func (r *Result) ridesOut() bool {
 	_, atLeader := r.leaderBlow()
-	return atLeader || r.Fault.stalls() || r.Fault == DarkZone || r.Fault == RollingRestart || r.Fault == PowerCut || r.Fault == Overload
+	return atLeader || slices.Contains([]Fault{StallFollower, DarkZone, RollingRestart, PowerCut, Overload}, r.Fault)
 }
 
 func failureGates(r *Result, s Summary) []Gate {

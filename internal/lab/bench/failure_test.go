@@ -38,7 +38,10 @@ func TestWhatRidingOutAFailureTakes(t *testing.T) {
 		{fault: Overload, change: note(record.Read, returned+5*time.Second, time.Second, nil), fails: "recovered within 5s"},
 		{fault: StallLeader, from: away + 2*time.Second, until: away + 3*time.Second},
 		{fault: StallLeader, from: away, until: away + 1100*time.Millisecond, fails: "writes are back within 1s"},
-		{fault: StallLeader, change: func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 }, fails: "the replica catches up"},
+		{
+			fault: StallLeader, fails: "the replica catches up",
+			change: func(r *Result, _ observer) { r.Timeline.CaughtUp = 0 },
+		},
 		{fault: StallFollower, change: func(r *Result, _ observer) { r.Elections = 1 }, fails: "no election"},
 		{fault: PowerCut, from: away, until: returned + time.Second},
 		{fault: PowerCut, from: away, until: end, fails: "serving within 10s"},

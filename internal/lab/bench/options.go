@@ -74,11 +74,11 @@ type Script struct {
 	Mishap     Mishap        `group:"Course" enum:"none,kill-leader,kill-donor,silence-leader,silence-donor,hang-leader" default:"none" help:"What happens to another replica in the middle of the swap: ${enum}."`
 	AwayHook   string        `group:"Course" placeholder:"COMMAND" help:"A shell command to take $VICTIM away."`
 	ReturnHook string        `group:"Course" placeholder:"COMMAND" help:"A shell command that brings it back."`
-	Outage     time.Duration `group:"Course" default:"10s" help:"The time between the two hooks, or for which a zone is dark, a disk stalls or an overload lasts."`
+	Outage     time.Duration `group:"Course" default:"10s" help:"How long a fault that ends by itself lasts."`
 	Overload   float64       `group:"Course" default:"2" help:"For --fault overload: what the reads, writes and keep-alives are multiplied by."`
 	DrainOver  time.Duration `group:"Course" default:"10s" help:"For --fault rolling-restart: the time over which each replica moves its clients."`
-	UpgradeTo  string        `group:"Course" placeholder:"COMMAND" help:"For --fault rolling-restart: the server that each replica restarts as."`
-	Swaps      int           `group:"Course" default:"1" help:"For --fault pause or partition: how many times to play the steady stretch and the swap."`
+	UpgradeTo  string        `group:"Course" placeholder:"COMMAND" help:"The server after a rolling restart."`
+	Swaps      int           `group:"Course" default:"1" help:"How often to play the steady stretch and the swap."`
 }
 
 // Generator says where the load runs.

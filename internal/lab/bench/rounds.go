@@ -1,6 +1,6 @@
 package bench
 
-// A long run repeats its steady stretch and its swap. The last round is reported and judged as a short run's only one is.
+// A long run repeats its steady stretch and its swap. The last round is judged as a short run is.
 
 import (
 	"context"
