@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -39,6 +40,11 @@ const (
 	NoFault        Fault = "none"
 )
 
+var faults = []Fault{
+	Pause, Partition, Outside, KillLeader, SilenceLeader, HangLeader, StallLeader, StallFollower,
+	DarkZone, RollingRestart, Restart, PowerCut, Reconnect, Overload, NoFault,
+}
+
 // Swaps reports whether the fault is meant to force an install.
 func (f Fault) Swaps() bool { return f == Pause || f == Partition || f == Outside }
 
@@ -59,7 +65,7 @@ func (f Fault) hitsLeader() bool {
 
 // Script is the course of a run.
 type Script struct {
-	Fault      Fault         `group:"Course" enum:"pause,partition,outside,kill-leader,silence-leader,hang-leader,stall-leader,stall-follower,dark-zone,restart,rolling-restart,power-cut,reconnect,overload,none" default:"pause" help:"What happens after the steady stretch: ${enum}."`
+	Fault      Fault         `group:"Course" default:"pause" help:"What happens after the steady stretch."`
 	Warmup     time.Duration `group:"Course" default:"3s" help:"Traffic before anything is measured."`
 	Steady     time.Duration `group:"Course" default:"20s" help:"Measured traffic before the fault."`
 	Retain     time.Duration `group:"Course" default:"3s" help:"Its own replicas keep the log of this much traffic, and at most twice that. Zero leaves the log to the server's defaults."`
@@ -145,6 +151,8 @@ func (o Options) check() error {
 	}
 	running := o.Running()
 	switch {
+	case !slices.Contains(faults, o.Fault):
+		return fmt.Errorf("--fault must be one of %v", faults)
 	case o.Machines < 1 || o.Data < 1 || o.Scale <= 0 || o.Steady <= 0 || o.Replicas < 1:
 		return errors.New("--machines, --data, --scale, --steady and --replicas must be above zero")
 	case o.Reads < 0 || o.Writes < 0 || o.Serializable < 0 || o.Serializable > 1 || o.Workers < 0:
