@@ -97,6 +97,8 @@ type pacer struct {
 	last       time.Time
 	allocated  uint64  // by then
 	rate       float64 // of allocation, in bytes a second
+	// dearBeforeSwap is not set for a replica that swaps as it starts. What that has held says nothing of its needs.
+	dearBeforeSwap bool
 }
 
 // A heapSize describes the heap after a collection, in bytes.
@@ -124,6 +126,16 @@ func (h heapSize) plan(small, spare float64) heapPlan {
 		plan.reserve = min(reserveShare*(h.live+plan.room), extra)
 	}
 	return plan
+}
+
+// withinHeld returns a dear heap's plan, cut to the memory that was held before a swap. The heap may still double.
+func (p heapPlan) withinHeld() heapPlan {
+	share := max((p.heldBeforeSwap-p.live)/(p.room+p.reserve), p.live/p.room)
+	if p.heldBeforeSwap > 0 && share < 1 {
+		p.room *= share
+		p.reserve *= share
+	}
+	return p
 }
 
 // wholeRoom is what the runtime is told.
@@ -163,6 +175,7 @@ type trigger struct {
 	plan       heapPlan
 	hesitation time.Duration
 	unwanted   time.Time // the last time that no collection was wanted
+	looked     time.Time
 }
 
 func (t *trigger) due(grown float64, ahead outlook, now time.Time) bool {
@@ -170,7 +183,12 @@ func (t *trigger) due(grown float64, ahead outlook, now time.Time) bool {
 	if ahead == awaitingReturn {
 		room = max(room/3, t.plan.live)
 	}
-	if grown < room || ahead == rushing {
+	// After a pause every peer seems to be away, and the fleet that is about to connect has not been noticed.
+	if !t.looked.IsZero() && now.Sub(t.looked) > noticedPause {
+		t.unwanted = now.Add(noticedPause)
+	}
+	t.looked = now
+	if (grown < room || ahead == rushing) && now.After(t.unwanted) {
 		t.unwanted = now
 	}
 	return grown >= t.plan.room+t.plan.reserve || now.Sub(t.unwanted) > t.hesitation
@@ -186,15 +204,19 @@ func (p *pacer) awaitCollection(ctx context.Context) bool {
 			look = time.After(heapPoll)
 		}
 		select {
-		case now := <-look:
+		case <-look:
+			if p.dearBeforeSwap {
+				start.plan = p.plan.withinHeld()
+			}
 			grown := readMetrics(allocatedMetric)[0] - p.allocated
-			if start.due(float64(grown), p.outlook(), now) {
+			if start.due(float64(grown), p.outlook(), time.Now()) {
 				runtime.GC()
 				return true
 			}
 		case <-memory.SwapsBegun():
 			plan := p.plan
 			plan.heldBeforeSwap = float64(heldMemory())
+			p.dearBeforeSwap = plan.reserve > 0
 			p.set(plan)
 		case <-collected:
 			return true

@@ -11,6 +11,8 @@ const (
 	dearGap = 30 * time.Second
 	// longestHesitation has room for the collections of five replicas, one after another.
 	longestHesitation = 3 * time.Second
+	// After a pause of the process that is longer than noticedPause, it puts a collection off for that long.
+	noticedPause = 2 * time.Second
 	// heapPoll is how often the pacer of such a heap looks how far it has grown.
 	heapPoll = 100 * time.Millisecond
 )

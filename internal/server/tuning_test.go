@@ -121,6 +121,28 @@ func TestADearHeapIsCollectedWellBeforeItsGoalAndLaterInARush(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatWasPausedDoesNotCollectAsItReturns(t *testing.T) {
+	const mb, grown = 1 << 20, 1000 << 20
+	now := time.Now()
+	start := trigger{plan: heapSize{400 * mb, 148 * mb, 100 * mb}.plan(smallHeap, spareHeap), unwanted: now}
+	start.due(grown, calm, now)
+	returned := now.Add(7 * time.Second)
+	for since := time.Duration(0); since <= noticedPause+heapPoll; since += heapPoll {
+		if due := start.due(grown, awaitingReturn, returned.Add(since)); due != (since > noticedPause) {
+			t.Errorf("%v after the return, due is %t", since, due)
+		}
+	}
+}
+
+func TestADearHeapKeepsToTheMemoryThatWasHeldBeforeASwap(t *testing.T) {
+	for held, want := range map[float64]float64{0: 3000, 4000: 3000, 1750: 1750, 600: 1125} {
+		plan := heapPlan{live: 500, room: 2000, reserve: 500, heldBeforeSwap: held}.withinHeld()
+		if largest := plan.live + plan.room + plan.reserve; largest != want {
+			t.Errorf("after holding %v, it may grow to %v", held, largest)
+		}
+	}
+}
+
 func TestProcessorsGrowAtOnceAndShrinkSlowly(t *testing.T) {
 	fit := fitter{count: 32, most: 32}
 	for i, step := range []struct {
