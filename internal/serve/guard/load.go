@@ -50,6 +50,11 @@ func (s *stretch) stands(now time.Time) bool {
 	return s.arrived >= s.ended && now.Sub(s.began) >= standingTime
 }
 
+// shrank reports whether they have, in as long a time.
+func (s *stretch) shrank(now time.Time) bool {
+	return s.arrived < s.ended && now.Sub(s.began) >= standingTime
+}
+
 // review judges a user who has writes waiting.
 func (g *gate) review(s *share, now time.Time) {
 	if g.heap >= torrentUnits {
@@ -67,6 +72,10 @@ func (g *gate) review(s *share, now time.Time) {
 	var known load
 	if s.load != nil && now.Before(s.load.expires) {
 		known = *s.load
+	}
+	if known.credit > 0 && past.shrank(now) { // it may stand at its new height
+		s.stretch = next
+		return
 	}
 	fallsShort := past.piledUp(now) || known.credit > 0 && past.stands(now)
 	if now.Sub(g.heapedAt) > creditTime || !fallsShort {

@@ -112,14 +112,19 @@ func TestAFloodFromASlowClientIsNoLoad(t *testing.T) {
 }
 
 // besideARisingFlood returns another user's median write in the flood's last three seconds, in commits.
-func besideARisingFlood(t *testing.T, length time.Duration) (commits float64) {
+// So many of its 5,000 writers give up just after the last has begun.
+func besideARisingFlood(t *testing.T, length time.Duration, quitters int) (commits float64) {
 	synctest.Test(t, func(*testing.T) {
 		const writers, last = 5000, 3 * time.Second
 		m := newModel(3*time.Millisecond, 200*time.Microsecond)
 		modest := m.offer("modest", 50, length-last)
 		var flood sync.WaitGroup
-		end := time.Now().Add(length)
-		for range writers {
+		began := time.Now()
+		for i := range writers {
+			end := began.Add(length)
+			if i < quitters {
+				end = began.Add(1400 * time.Millisecond)
+			}
 			time.Sleep(time.Second / writers)
 			flood.Go(func() {
 				for time.Now().Before(end) {
@@ -137,14 +142,21 @@ func besideARisingFlood(t *testing.T, length time.Duration) (commits float64) {
 
 // Promises: access-16.
 func TestAFloodThatHasEarnedACreditLosesIt(t *testing.T) {
-	if commits := besideARisingFlood(t, 14*time.Second); commits > 5 {
+	if commits := besideARisingFlood(t, 14*time.Second, 0); commits > 5 {
+		t.Errorf("another user's median write took %.0f commits", commits)
+	}
+}
+
+// Promises: access-16.
+func TestAFloodThatShrinksOnceLosesItsCreditToo(t *testing.T) {
+	if commits := besideARisingFlood(t, 20*time.Second, 2000); commits > 5 {
 		t.Errorf("another user's median write took %.0f commits", commits)
 	}
 }
 
 func TestALargeFloodSparesOthersFromItsStart(t *testing.T) {
 	var fault error
-	if commits := besideARisingFlood(t, 4*time.Second); commits > 5 {
+	if commits := besideARisingFlood(t, 4*time.Second, 0); commits > 5 {
 		fault = fmt.Errorf("another user's median write took %.0f commits", commits)
 	}
 	knownbug.Fails(t, fault)
