@@ -56,6 +56,24 @@ func TestDelayAndCapSlowAWriteDown(t *testing.T) {
 	}
 }
 
+// This proves most on busy processors.
+func TestAPausedNodeAnswersNothing(t *testing.T) {
+	n := clustertest.Start(t, cluster.Options{Size: 1}).Node(0)
+	for range 50 {
+		if err := n.WaitHealthy(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		n.Pause()
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+		_, err := pb.NewMaintenanceClient(n.Conn()).Status(ctx, &pb.StatusRequest{})
+		cancel()
+		n.Resume()
+		if err == nil {
+			t.Fatal("it answered")
+		}
+	}
+}
+
 func TestCrashIsReportedWithItsCause(t *testing.T) {
 	c := clustertest.New(t, cluster.Options{Size: 1, Command: []string{clustertest.Binary(t), "no-such-command"}})
 	if err := c.StartAll(); err != nil {

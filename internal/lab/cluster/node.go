@@ -177,16 +177,17 @@ func (n *Node) Wipe() error {
 	return os.RemoveAll(n.DataDir)
 }
 
-// Pause freezes the process. Its sockets stay open.
-func (n *Node) Pause() { n.setPaused(true, syscall.SIGSTOP) }
+// Pause freezes the process, and returns once it can answer nothing more. Its sockets stay open.
+func (n *Node) Pause() {
+	if p := n.process.Load(); p != nil {
+		p.pause()
+	}
+}
 
 // Resume lets a paused process go on.
-func (n *Node) Resume() { n.setPaused(false, syscall.SIGCONT) }
-
-func (n *Node) setPaused(paused bool, signal syscall.Signal) {
+func (n *Node) Resume() {
 	if p := n.process.Load(); p != nil {
-		p.paused.Store(paused)
-		p.signal(signal)
+		p.resume()
 	}
 }
 

@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -14,12 +17,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// stopPoll paces the wait for a paused process to stop.
+const stopPoll = 200 * time.Microsecond
+
 // process is one run of a node.
 type process struct {
 	handle  *os.Process
 	exited  chan struct{}
-	logFrom int64 // where its lines begin
-	err     error // from Wait; read only after exited is closed
+	logFrom int64      // where its lines begin
+	err     error      // from Wait; read only after exited is closed
+	pausing sync.Mutex // orders pause and resume
 	paused  atomic.Bool
 	stopped atomic.Bool // its end was asked for
 	silent  atomic.Bool // its peers are not told of that end
@@ -109,6 +116,40 @@ func (p *process) stop(signal syscall.Signal) {
 		p.stopped.Store(true)
 		p.signal(signal)
 	}
+}
+
+// pause waits for its signal to take effect. The kernel hands SIGSTOP to one thread, and the others run on until
+// that one gets a processor, which on a busy machine is long enough to answer a request.
+func (p *process) pause() {
+	p.pausing.Lock()
+	defer p.pausing.Unlock()
+	p.paused.Store(true)
+	for {
+		p.signal(syscall.SIGSTOP)
+		if !p.alive() || !p.hasLiveThread() {
+			return
+		}
+		time.Sleep(stopPoll)
+	}
+}
+
+func (p *process) resume() {
+	p.pausing.Lock()
+	defer p.pausing.Unlock()
+	p.paused.Store(false)
+	p.signal(syscall.SIGCONT)
+}
+
+// hasLiveThread reports whether a thread runs, or sleeps and could wake. One that waits for a disk stops afterwards.
+func (p *process) hasLiveThread() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.handle.Pid)) // the pattern is well formed
+	for _, path := range threads {
+		status, _ := os.ReadFile(path) // fails only if the thread has ended
+		if bytes.Contains(status, []byte("State:\tR")) || bytes.Contains(status, []byte("State:\tS")) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *process) signal(signal syscall.Signal) {

@@ -33,7 +33,6 @@ func (s *stage) freezeLeader() (survivors []*node) {
 	began := time.Now()
 	leader.Pause()
 	defer leader.Resume()
-	time.Sleep(20 * time.Millisecond) // for the signal to land
 	s.expect("saved", "yes", survivors[0])
 	s.t.Logf("no linearizable read for %v", time.Since(began).Round(time.Millisecond))
 	return survivors
