@@ -60,10 +60,13 @@ func (l *link) carry(near net.Conn, to string) {
 	}
 }
 
+// requireWritesSoon also waits for a read. A write that set out before a gap was noticed is answered
+// while the new copy is still being made, and a cut is refused until that has ended.
 func (m *move) requireWritesSoon() {
 	m.t.Helper()
 	ours := m.client(m.ours)
 	m.soon(func(ctx context.Context) error { _, err := ours.Put(ctx, "k/probe", ""); return err })
+	m.soon(func(ctx context.Context) error { _, err := ours.Get(ctx, "k/probe"); return err })
 }
 
 // Promises: move-2.
