@@ -61,8 +61,8 @@ func (cm *comparer) clearDoubts(ctx context.Context) (err error) {
 	case errors.Is(err, errStoresDiffer): // which names a key, as a report must not
 		return cm.noteDivergence(ctx, fmt.Errorf("%w: it has other keys at revision %d", etcd.ErrGoneBack, cm.mark().Revision))
 	case err == nil:
-		cm.cleared.Store(doubts)
 		cm.opts.Logger.Info("compared every key, since etcd might have been restored", "took", time.Since(began))
+		cm.cleared.Store(doubts)
 	}
 	return err
 }
