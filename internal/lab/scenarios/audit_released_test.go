@@ -137,9 +137,30 @@ func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.
 			m.awaitAnswerOrDispute(wrong)
 			m.must(m.wrongAnswer(wrong))
 			m.expect("key", "right", right)
-			m.disputed(wrong)
+			if upgraded {
+				m.disputedOrReplaced(wrong)
+			} else {
+				m.disputed(wrong)
+			}
 		})
 	}
+}
+
+// disputedOrReplaced is disputed for a read replica that has the build of most voters. If those
+// hear each other's hashes before the other build's, they decide the audit, and it takes a new file.
+func (s *stage) disputedOrReplaced(n *node) {
+	s.t.Helper()
+	s.eventually(n.Name+" is in dispute or has a new file", func() error {
+		got, err := s.tryGet(n, "key", true)
+		replaced := hasLine(n.LatestLog(), "setting it aside") == nil
+		switch {
+		case err == nil && (got != "right" || !replaced):
+			s.t.Fatalf("%s answered a read with %q, though nothing says that its state is right", n.Name, got)
+		case err != nil && s.metric(n, inDispute) == 0:
+			return err
+		}
+		return nil
+	})
 }
 
 // Promises: audit-5.
