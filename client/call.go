@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -55,10 +56,10 @@ func (c *call) run(ctx context.Context) error {
 		c.present = c.conn.present()
 	}
 	if c.class == write {
-		c.copies.slot = c.conn.slots.take()
-		defer c.conn.slots.put(c.copies.slot)
+		c.copies.slot = c.conn.slots.Take()
+		defer c.conn.slots.Put(c.copies.slot)
 	}
-	c.conn.retries.earn()
+	c.conn.retries.Earn()
 	for failures := 0; ; failures++ {
 		l, err := c.conn.pool.get(ctx)
 		if err != nil {
@@ -85,11 +86,7 @@ func (c *Conn) pause(ctx context.Context, l *link, why error, failures int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.left, cancel)()
-	if overloaded(why) {
-		wait.Sleep(ctx, backOff(failures, firstOverload, longestOverload))
-	} else {
-		wait.Sleep(ctx, backOff(failures, firstRetry, longestRetry))
-	}
+	wait.Sleep(ctx, rules.RetryPause(why, failures))
 }
 
 // judge returns the error with which the call ends, or nil if it needs another round.
@@ -105,9 +102,9 @@ func (c *call) judge(ctx context.Context, err error) error {
 	if mishap {
 		c.mishaps++
 	}
-	again := mishap && c.mishaps < mostMishaps || !mishap && transient(err) && !c.search.hopeless(ctx, err)
+	again := mishap && c.mishaps < mostMishaps || !mishap && rules.Transient(err) && !c.search.hopeless(ctx, err)
 	switch {
-	case overloaded(err) && !doubt && !c.conn.retries.spend():
+	case rules.Overloaded(err) && !doubt && !c.conn.retries.Spend():
 		return err // or else the retries would keep the overload going
 	case again && (!doubt || hasID):
 		return nil
@@ -138,7 +135,7 @@ func (c *call) round(ctx context.Context, l *link) error {
 		return err
 	}
 	// A hedge that is under way may be all that can still answer, unless it is waiting for a link.
-	if conclusive(err) || c.class != write && !transient(err) || !second.sent.Load() {
+	if conclusive(err) || c.class != write && !rules.Transient(err) || !second.sent.Load() {
 		second.abandon()
 	}
 	<-second.done
@@ -151,7 +148,7 @@ func (c *call) round(ctx context.Context, l *link) error {
 		return nil
 	case conclusive(second.err):
 		return second.err
-	case c.class == write && !transient(err) && OutcomeUnknown(second.err) && c.copies.inDoubt():
+	case c.class == write && !rules.Transient(err) && OutcomeUnknown(second.err) && c.copies.inDoubt():
 		return errNotSettled // the first copy's refusal says nothing of the second
 	}
 	return err
@@ -162,7 +159,7 @@ func conclusive(err error) bool { return err == nil || clientwire.Settled(err) !
 // strikesForLosing is what a hedge's success counts against the first link. A write has waited much longer than a read.
 func (c *call) strikesForLosing() int32 {
 	if c.class == write {
-		return mostStrikes
+		return rules.MostStrikes
 	}
 	return 1
 }
@@ -172,15 +169,15 @@ func (c *call) hedgeDelay(l *link) time.Duration {
 	if c.class != keyRead && c.class != write {
 		return 0
 	}
-	c.conn.hedges.earn()
+	c.conn.hedges.Earn()
 	distance := 4 * l.roundTrip()
 	switch _, hasSpare, _ := c.conn.pool.state(); {
 	case c.class == write:
-		return hedgeWrite + distance
+		return rules.HedgeWrite + distance
 	case hasSpare:
-		return hedgeRead + distance
+		return rules.HedgeRead + distance
 	}
-	return hedgeAndDial + distance
+	return rules.HedgeAndDial + distance
 }
 
 // A hedge is the second copy of a round. Its reply and error may be read once it is done.
@@ -208,7 +205,7 @@ func (c *call) hedge(ctx context.Context, slow *link, h *hedge, endFirst context
 	h.err = errNotHedged
 	_, _, hasChoice := c.conn.pool.state()
 	doubt, hasID := c.copies.state()
-	if h.abandoned.Load() || !hasChoice || doubt && !hasID || !c.conn.hedges.spend() {
+	if h.abandoned.Load() || !hasChoice || doubt && !hasID || !c.conn.hedges.Spend() {
 		return
 	}
 	l, err := c.conn.pool.other(ctx, slow)
@@ -245,7 +242,7 @@ func (c *call) send(ctx context.Context, cancel context.CancelFunc, l *link, rep
 		l.succeeded()
 	case t.refusedBy(err):
 		c.tokenRefused.Store(true)
-	case ctx.Err() == nil && transient(err) && !overloaded(err):
+	case ctx.Err() == nil && rules.Transient(err) && !rules.Overloaded(err):
 		l.strikeIfStuck(1, successes)
 	}
 	return err

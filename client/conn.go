@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -18,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -27,9 +27,9 @@ type Conn struct {
 	pool  *pool
 	close context.CancelFunc
 	login login
-	slots slots
+	slots rules.Slots
 	// hedges and retries bound what the client adds to the load of a cluster that has too much.
-	hedges, retries allowance
+	hedges, retries rules.Allowance
 
 	// mu guards the newest revision that any caller has been shown, and its cluster.
 	mu      sync.Mutex
@@ -48,7 +48,7 @@ func NewConn(config Config) (*Conn, error) {
 	if config.Dial == nil {
 		config.Dial = new(net.Dialer).DialContext
 	}
-	config.IdleProbe = cmp.Or(config.IdleProbe, defaultIdleProbe)
+	config.IdleProbe = cmp.Or(config.IdleProbe, rules.DefaultIdleProbe)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	p := &pool{config: config, changed: make(chan struct{})}
 	for _, url := range config.Endpoints {
@@ -59,7 +59,7 @@ func NewConn(config Config) (*Conn, error) {
 		p.endpoints = append(p.endpoints, newEndpoint(at, true))
 	}
 	c := &Conn{pool: p, login: login{config: &p.config, turn: make(chan struct{}, 1)}}
-	c.hedges.burst, c.retries.burst = mostHedges, mostRetries
+	c.hedges.Burst, c.retries.Burst = rules.MostHedges, rules.MostRetries
 	p.life, c.close = context.WithCancel(context.Background())
 	if !config.NoDiscovery || config.Zone != "" {
 		go c.discover()
@@ -69,26 +69,6 @@ func NewConn(config Config) (*Conn, error) {
 
 // Close ends all calls and streams.
 func (c *Conn) Close() { c.close() }
-
-// An allowance lets one call in extraCost be sent an extra time, after a burst.
-type allowance struct {
-	burst int32
-	spent atomic.Int32
-}
-
-func (a *allowance) earn() {
-	if a.spent.Load() > 0 {
-		a.spent.Add(-1)
-	}
-}
-
-func (a *allowance) spend() (allowed bool) {
-	if a.spent.Load() > (a.burst-1)*extraCost {
-		return false
-	}
-	a.spent.Add(extraCost)
-	return true
-}
 
 var errNotProtobuf = status.Error(codes.Internal, "swapline: the client carries only protobuf messages")
 
@@ -164,7 +144,7 @@ func (c *Conn) discover() {
 			p.learn(welcome.Replicas)
 			p.improve()
 		}
-		if !wait.Sleep(p.life, spread(discoverEvery)) {
+		if !wait.Sleep(p.life, rules.Spread(rules.DiscoverEvery)) {
 			return
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // A dialRace is the dials of one round.
@@ -34,7 +36,7 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 	race := dialRace{pool: p, results: make(chan dialResult), waiting: candidates}
 	var best *link
 	failures := map[string]error{}
-	stagger := dialStagger
+	stagger := rules.DialStagger
 	for race.start(ctx, false); race.running > 0; {
 		select {
 		case r := <-race.results:
@@ -54,10 +56,10 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 			if len(race.waiting) == 0 && best != nil {
 				return best, nil
 			}
-			if len(race.waiting) == 0 && stagger == longestRedial { // one may be back before a dark one's dial has ended
+			if len(race.waiting) == 0 && stagger == rules.LongestRedial { // one may be back before a dark one's dial has ended
 				race.waiting, race.refused = race.refused, nil
 			}
-			stagger = min(2*stagger, longestRedial)
+			stagger = min(2*stagger, rules.LongestRedial)
 			race.start(ctx, true)
 		}
 	}
@@ -118,7 +120,8 @@ func (p *pool) improve() {
 	p.mu.Lock()
 	old := p.current
 	candidates := slices.DeleteFunc(p.candidates(), func(c candidate) bool {
-		return old == nil || !c.shunnedSince().IsZero() || c.rank(p.config.Zone) >= old.endpoint.rank(p.config.Zone)
+		shunned := !rules.ShunnedSince(c.failed).IsZero()
+		return old == nil || shunned || c.rank(p.config.Zone) >= old.endpoint.rank(p.config.Zone)
 	})
 	p.mu.Unlock()
 	l, _ := p.dialFirst(candidates) // the present link will do

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // A download is a stream with one request, such as a scan or a backup. It moves only until its first reply.
@@ -42,7 +44,7 @@ func (d *download) RecvMsg(into any) error {
 		return d.start(reply)
 	}
 	err := d.receive(reply)
-	if err == nil || errors.Is(err, io.EOF) || !transient(err) {
+	if err == nil || errors.Is(err, io.EOF) || !rules.Transient(err) {
 		return err
 	}
 	return cmp.Or(d.conn.ended(d.ctx), status.Error(codes.Unavailable, messageOf(err)))
@@ -60,10 +62,10 @@ func (d *download) start(reply proto.Message) error {
 			return err
 		}
 		d.upstream = nil
-		if d.conn.ended(d.ctx) != nil || !transient(err) || search.hopeless(d.ctx, err) {
+		if d.conn.ended(d.ctx) != nil || !rules.Transient(err) || search.hopeless(d.ctx, err) {
 			return cmp.Or(d.conn.ended(d.ctx), err)
 		}
-		if !overloaded(err) {
+		if !rules.Overloaded(err) {
 			l.strike(1)
 		}
 		d.conn.pause(d.ctx, l, err, failures)

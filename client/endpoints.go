@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // A place is where a replica listens.
@@ -78,14 +79,6 @@ func (e *endpoint) rank(zone string) rank {
 	return far
 }
 
-// shunnedSince is zero unless the endpoint has failed lately.
-func (e *endpoint) shunnedSince() time.Time {
-	if time.Since(e.failed) > shunTime {
-		return time.Time{}
-	}
-	return e.failed
-}
-
 // A candidate is an endpoint as it was when a round of dials began.
 type candidate struct {
 	*endpoint
@@ -97,7 +90,7 @@ func (p *pool) candidates() []candidate {
 	sorted := slices.SortedFunc(slices.Values(p.endpoints), func(a, b *endpoint) int {
 		return cmp.Or(
 			cmp.Compare(p.uses(a), p.uses(b)),
-			a.shunnedSince().Compare(b.shunnedSince()),
+			rules.ShunnedSince(a.failed).Compare(rules.ShunnedSince(b.failed)),
 			cmp.Compare(a.rank(p.config.Zone), b.rank(p.config.Zone)),
 			cmp.Compare(a.lot, b.lot),
 		)

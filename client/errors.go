@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 const unknownPrefix = "swapline: the write may have been applied: "
@@ -48,21 +49,7 @@ func is(err error, others ...error) bool {
 
 func messageOf(err error) string { return status.Convert(err).Message() }
 
-func overloaded(err error) bool { return is(err, rpctypes.ErrGRPCRequestTooManyRequests) }
-
 func replyMissing(err error) bool { return strings.HasPrefix(messageOf(err), clientwire.AppliedBut) }
-
-// transient reports whether an error came from a replica or a link, rather than from the request.
-// The caller's own context must not have ended.
-func transient(err error) bool {
-	switch status.Code(err) {
-	case codes.Unavailable, codes.Canceled, codes.DeadlineExceeded:
-		return true
-	case codes.Internal: // gRPC's words for a stream that was cut short
-		return strings.HasPrefix(messageOf(err), "stream terminated") || strings.Contains(messageOf(err), "unexpected EOF")
-	}
-	return overloaded(err)
-}
 
 // ended returns the error for a call whose context or client has ended, or nil.
 func (c *Conn) ended(ctx context.Context) error {
@@ -82,5 +69,5 @@ func (s *leaderSearch) hopeless(ctx context.Context, err error) bool {
 	if s.began.IsZero() {
 		s.began = time.Now()
 	}
-	return time.Since(s.began) > leaderPatience
+	return time.Since(s.began) > rules.LeaderPatience
 }

@@ -15,13 +15,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
-)
-
-const (
-	defaultRefresh = 30 * time.Second
-	// progressPause lies between the requests for progress of a caller who waits. A replica that is behind ignores one.
-	progressPause = 100 * time.Millisecond
 )
 
 // errOutdated says that the watch cannot go on from the mirror's revision.
@@ -85,7 +80,7 @@ func (c *Client) Follow(ctx context.Context, prefix string, options FollowOption
 		m.workers.Go(func() { m.keepSaved(options.File) })
 	}
 	m.workers.Go(m.follow)
-	m.workers.Go(func() { m.refresh(cmp.Or(options.Refresh, defaultRefresh)) })
+	m.workers.Go(func() { m.refresh(cmp.Or(options.Refresh, rules.DefaultRefresh)) })
 	return m, nil
 }
 
@@ -175,7 +170,7 @@ func (m *Mirror) await(ctx context.Context, reached func() bool) error {
 		m.curious.Raise()
 		select {
 		case <-advanced:
-		case <-time.After(progressPause):
+		case <-time.After(rules.ProgressPause):
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-m.life.Done():
@@ -185,8 +180,8 @@ func (m *Mirror) await(ctx context.Context, reached func() bool) error {
 }
 
 func (m *Mirror) refresh(every time.Duration) {
-	for pause := max(every-m.Age(), 0); wait.Sleep(m.life, spread(pause)); pause = every {
-		ctx, cancel := context.WithTimeout(m.life, max(every, defaultRefresh))
+	for pause := max(every-m.Age(), 0); wait.Sleep(m.life, rules.Spread(pause)); pause = every {
+		ctx, cancel := context.WithTimeout(m.life, max(every, rules.DefaultRefresh))
 		_ = m.Sync(ctx) // Age shows a failure
 		cancel()
 	}
@@ -228,16 +223,16 @@ func (m *Mirror) follow() {
 	for failures := 1; m.life.Err() == nil; failures++ {
 		began := time.Now()
 		err := m.watch()
-		if time.Since(began) > longestRedial {
+		if time.Since(began) > rules.LongestRedial {
 			failures = 1
 		}
 		if errors.Is(err, errOutdated) {
-			wait.Sleep(m.life, backOff(failures, quietSpread/2, longestRedial)) // a whole fleet may be about to list
+			wait.Sleep(m.life, rules.BackOff(failures, rules.QuietSpread/2, rules.LongestRedial)) // a whole fleet may be about to list
 			err = m.list(m.life)
 		}
 		if err != nil && m.life.Err() == nil {
 			m.setErr(clientv3.ContextError(m.life, err))
-			wait.Sleep(m.life, backOff(failures, firstRedial, longestRedial))
+			wait.Sleep(m.life, rules.BackOff(failures, rules.FirstRedial, rules.LongestRedial))
 		}
 	}
 }

@@ -4,8 +4,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,46 +14,14 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 var errTakesNoID = status.Error(codes.Unavailable, "swapline: the replica takes no write with an ID")
 
-// A slot serves one write at a time. The cluster keeps an entry for each, so they are reused.
-type slot struct {
-	name   [12]byte
-	number uint32
-}
-
-// slots are those that are free. The last to come back goes out first, which keeps the rest unused.
-type slots struct {
-	mu   sync.Mutex
-	free []slot
-}
-
-func (s *slots) take() (next slot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if last := len(s.free) - 1; last >= 0 {
-		next, s.free = s.free[last], s.free[:last]
-	} else {
-		_, _ = rand.Read(next.name[:]) // it never fails
-	}
-	next.number++
-	return next
-}
-
-// put takes a slot back, even if its write is in doubt. Once the next is applied, no late copy of that one can be.
-func (s *slots) put(used slot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if used.number < math.MaxUint32 {
-		s.free = append(s.free, used)
-	}
-}
-
 // copies counts the sends of one call that may take effect. They all have the same ID, or there is only one.
 type copies struct {
-	slot slot
+	slot rules.Slot
 
 	mu     sync.Mutex
 	count  int
@@ -106,7 +72,7 @@ func (c *copies) add(request proto.Message, anchor clientwire.Anchor) (_ proto.M
 	if err != nil {
 		return nil, false, status.Error(codes.InvalidArgument, err.Error())
 	}
-	id := clientwire.ID{Anchor: c.anchor, Slot: c.slot.name, Number: c.slot.number, Repeat: c.count > 0}
+	id := clientwire.ID{Anchor: c.anchor, Slot: c.slot.Name, Number: c.slot.Number, Repeat: c.count > 0}
 	c.count++
 	carrier := new(emptypb.Empty) // which is marshalled as its unknown fields
 	carrier.ProtoReflect().SetUnknown(clientwire.Attach(encoded, id))
@@ -155,9 +121,9 @@ func (a *anchorCache) get(ctx context.Context, l *link) (clientwire.Anchor, erro
 	if err != nil {
 		return clientwire.Anchor{}, err
 	}
-	life := anchorLife
+	life := rules.AnchorLife
 	if welcome.Anchor == (clientwire.Anchor{}) {
-		life = noAnchorLife
+		life = rules.NoAnchorLife
 	}
 	a.last.Store(&datedAnchor{welcome.Anchor, time.Now().Add(life)})
 	return welcome.Anchor, nil

@@ -23,12 +23,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
-
-// Fixed windows spare the ping with which gRPC follows each reply. A stream that is read slowly holds
-// its whole window in memory. This one carries 4 Gbit/s at 2 ms, and a larger message is not held to it.
-const streamWindow, connectionWindow = 1 << 20, 16 << 20
 
 var (
 	errLinkEnded    = errors.New("the connection has ended")
@@ -83,7 +80,7 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 		return nil, err
 	}
 	context.AfterFunc(l.open, func() { _ = l.conn.Close() }) // it fails only if it is repeated
-	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	ctx, cancel := context.WithTimeout(ctx, rules.DialLimit)
 	defer cancel()
 	var headers metadata.MD
 	l.serving, err = l.ping(ctx, grpc.Header(&headers))
@@ -120,12 +117,12 @@ func (l *link) newConn() (*grpc.ClientConn, error) {
 			return nil, err
 		}
 		// The kernel answers a dial however busy the replica is. The limit is for a lost packet or a slow look-up.
-		l.distance.Store(min(l.now(), int64(longestRoundTrip)))
+		l.distance.Store(min(l.now(), int64(rules.LongestRoundTrip)))
 		return listeningConn{conn, l}, nil
 	}
 	return grpc.NewClient("passthrough:///"+host,
 		grpc.WithContextDialer(dialOnce), grpc.WithTransportCredentials(security), grpc.WithIdleTimeout(0),
-		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connectionWindow),
+		grpc.WithStaticStreamWindowSize(rules.StreamWindow), grpc.WithStaticConnWindowSize(rules.ConnectionWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 }
 
@@ -175,7 +172,7 @@ func (l *link) expect(answers int32) {
 
 // expectEvents notes that a stream is busy, so that silence is suspect.
 func (l *link) expectEvents() {
-	l.busyUntil.Store(l.now() + int64(2*suspectAfter))
+	l.busyUntil.Store(l.now() + int64(2*rules.SuspectAfter))
 	l.alertWatchdog()
 }
 
@@ -190,7 +187,7 @@ func (l *link) due() bool { return l.owed.Load() > 0 || l.now() < l.busyUntil.Lo
 // watchOver probes the link whenever it has been silent for too long. Each answered probe doubles
 // that time, so a call that waits for hours, as for a lock, costs no more than an idle watch.
 func (l *link) watchOver() {
-	idle := max(l.pool.config.IdleProbe, suspectAfter)
+	idle := max(l.pool.config.IdleProbe, rules.SuspectAfter)
 	patience := idle
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
@@ -199,7 +196,7 @@ func (l *link) watchOver() {
 		case <-l.open.Done():
 			return
 		case <-l.wake:
-			patience = suspectAfter
+			patience = rules.SuspectAfter
 			timer.Reset(patience)
 			continue
 		case <-timer.C:
@@ -238,11 +235,11 @@ func (l *link) probe() {
 			cancel()
 		}
 	}()
-	for tick := range probeTicks {
-		if tick == spareTicks {
+	for tick := range rules.ProbeTicks {
+		if tick == rules.SpareTicks {
 			l.pool.prepareSpare(l)
 		}
-		if !wait.Sleep(answered, probeTick+2*l.roundTrip()/probeTicks) || !silent() {
+		if !wait.Sleep(answered, rules.ProbeTick+2*l.roundTrip()/rules.ProbeTicks) || !silent() {
 			return
 		}
 	}

@@ -13,11 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
-
-// mostStrikes failures in a row make the client look for another replica. One can be an election's.
-const mostStrikes = 2
 
 // Why a link is left.
 var (
@@ -114,7 +112,7 @@ func (p *pool) announce() {
 // Rounds that lead to no successful call come further and further apart.
 func (p *pool) dialRound() {
 	p.mu.Lock()
-	pause := backOff(int(p.rounds.Add(1))-1, firstRedial, longestRedial) - time.Since(p.lastRound)
+	pause := rules.BackOff(int(p.rounds.Add(1))-1, rules.FirstRedial, rules.LongestRedial) - time.Since(p.lastRound)
 	p.mu.Unlock()
 	wait.Sleep(p.life, pause)
 	p.mu.Lock()
@@ -175,7 +173,7 @@ func (p *pool) retire(l *link) {
 func (p *pool) closeIfIdleSpare(l *link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if l == p.spare && time.Duration(l.now()-l.used.Load()) > spareLife {
+	if l == p.spare && time.Duration(l.now()-l.used.Load()) > rules.SpareLife {
 		p.retire(l)
 	}
 }
@@ -199,10 +197,10 @@ func (p *pool) replace(ctx context.Context, l *link, why error, wanted func() bo
 
 // confirm reports whether a link's replica speaks. A spare may have gone dark unnoticed, and is dropped if so.
 func (p *pool) confirm(ctx context.Context, l *link) bool {
-	if l.silence() < suspectAfter {
+	if l.silence() < rules.SuspectAfter {
 		return true
 	}
-	brief, cancel := context.WithTimeout(ctx, suspectAfter+2*l.roundTrip())
+	brief, cancel := context.WithTimeout(ctx, rules.SuspectAfter+2*l.roundTrip())
 	defer cancel()
 	if _, err := l.ping(brief); err == nil || ctx.Err() != nil {
 		return err == nil
@@ -213,7 +211,7 @@ func (p *pool) confirm(ctx context.Context, l *link) bool {
 	if isSpare {
 		p.drop(l, errSilent)
 	} else {
-		wait.Sleep(ctx, probeTick) // it has a watchdog of its own
+		wait.Sleep(ctx, rules.ProbeTick) // it has a watchdog of its own
 	}
 	return false
 }
@@ -239,11 +237,11 @@ func (l *link) strikeIfStuck(failures int32, successes int64) {
 
 // strike notes failures, and looks for another replica if they are too many.
 func (l *link) strike(failures int32) {
-	if l.strikes.Add(failures) < mostStrikes || l.beingReplaced.Swap(true) {
+	if l.strikes.Add(failures) < rules.MostStrikes || l.beingReplaced.Swap(true) {
 		return
 	}
 	go func() {
 		defer l.beingReplaced.Store(false)
-		l.pool.replace(l.left, l, errFailing, func() bool { return l.strikes.Load() >= mostStrikes && l.left.Err() == nil })
+		l.pool.replace(l.left, l, errFailing, func() bool { return l.strikes.Load() >= rules.MostStrikes && l.left.Err() == nil })
 	}()
 }

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -180,7 +181,7 @@ func (r *Registration) keepAlive() {
 		}
 		// The stream outlasts failures by itself. So this is a refusal, which an operator may yet mend.
 		r.client.conn.pool.config.Logger.Warn("swapline: a lease could not be renewed", "error", err)
-		wait.Sleep(r.life, backOff(failures, firstRetry, longestRetry))
+		wait.Sleep(r.life, rules.BackOff(failures, rules.FirstRetry, rules.LongestRetry))
 	}
 }
 
@@ -191,7 +192,7 @@ func (r *Registration) renewOnOneStream() error {
 	if err != nil {
 		return err
 	}
-	for wait.Sleep(ctx, spread(max(time.Until(r.HeldUntil())/3, 0))) {
+	for wait.Sleep(ctx, rules.Spread(max(time.Until(r.HeldUntil())/3, 0))) {
 		sent := time.Now()
 		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(r.lease)}) // Recv says why it failed
 		reply, err := stream.Recv()

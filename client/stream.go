@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -215,7 +216,7 @@ func (m *movingStream) run(ctx context.Context) error {
 			return io.EOF
 		case is(err, clientwire.ErrTokenEnded) && !m.conn.login.needed(): // only the caller can bring another
 			return err
-		case !transient(err) || search.hopeless(ctx, err):
+		case !rules.Transient(err) || search.hopeless(ctx, err):
 			return err
 		}
 		m.rest(ctx, g, err, failures)
@@ -226,9 +227,9 @@ func (m *movingStream) run(ctx context.Context) error {
 func (m *movingStream) rest(ctx context.Context, last *leg, why error, failures int) {
 	l := last.link
 	if l.left.Err() == nil {
-		if !overloaded(why) && !is(why, clientwire.ErrTokenEnded) {
-			l.strike(mostStrikes) // a replica ends a stream in order to move it
-			failures += 2         // which leaves time for a dial
+		if !rules.Overloaded(why) && !is(why, clientwire.ErrTokenEnded) {
+			l.strike(rules.MostStrikes) // a replica ends a stream in order to move it
+			failures += 2               // which leaves time for a dial
 		}
 		m.conn.pause(ctx, l, why, failures)
 		return
@@ -236,10 +237,10 @@ func (m *movingStream) rest(ctx context.Context, last *leg, why error, failures 
 	// All the clients of a replica lose it at once. Those that wait for nothing need not all dial at once.
 	connected, _, _ := m.conn.pool.state()
 	m.mu.Lock()
-	urgent := m.protocol.unanswered() > 0 || m.protocol.idle() || last.streak >= busyStreak
+	urgent := m.protocol.unanswered() > 0 || m.protocol.idle() || last.streak >= rules.BusyStreak
 	m.mu.Unlock()
 	if !connected && !urgent {
-		wait.Sleep(ctx, rand.N(min(quietSpread, m.conn.pool.config.IdleProbe)))
+		wait.Sleep(ctx, rand.N(min(rules.QuietSpread, m.conn.pool.config.IdleProbe)))
 	}
 }
 
@@ -312,7 +313,7 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 
 func (g *leg) noteReply() {
 	now := time.Now()
-	if now.Sub(g.last) > suspectAfter {
+	if now.Sub(g.last) > rules.SuspectAfter {
 		g.streak = 0
 	}
 	if g.last.IsZero() {
@@ -320,7 +321,7 @@ func (g *leg) noteReply() {
 	}
 	g.last = now
 	g.streak++
-	if g.streak >= busyStreak {
+	if g.streak >= rules.BusyStreak {
 		g.link.expectEvents()
 	}
 }

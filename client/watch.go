@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // allWatchers is the ID on a progress notification for a whole stream, and on a refused watch.
@@ -60,7 +62,7 @@ func (s stream) watch() *movingStream {
 	if !w.reopens {
 		s.ctx = asGoClient(s.ctx)
 	}
-	return s.move(w, max(s.conn.pool.config.IdleProbe*9/10, progressEvery)) // so that the answer spares the probe
+	return s.move(w, rules.ProgressInterval(s.conn.pool.config.IdleProbe))
 }
 
 func (*watches) newReply() proto.Message { return new(pb.WatchResponse) }

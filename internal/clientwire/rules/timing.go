@@ -1,0 +1,111 @@
+// Package rules holds the times, budgets and judgements by which package client acts.
+// The benchmark's lean copy of that client takes them from here too, so the two cannot drift apart in them.
+package rules
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Leaving a silent replica takes SuspectAfter and ProbeTicks, which is 0.7 s. Distance adds two round trips.
+const (
+	// SuspectAfter is how long a replica may be silent while it owes an answer, before it is probed.
+	SuspectAfter = 200 * time.Millisecond
+	// A probe's time is counted in ticks, so that a pause of this process counts as one at most.
+	ProbeTick = 100 * time.Millisecond
+	// After SpareTicks without an answer another replica is dialled, so that it is ready after ProbeTicks.
+	SpareTicks, ProbeTicks = 2, 5
+	// LongestRoundTrip bounds what a link takes for its distance.
+	LongestRoundTrip = 500 * time.Millisecond
+	// DefaultIdleProbe makes 90,000 idle clients cost the servers 6,000 small messages a second.
+	DefaultIdleProbe = 15 * time.Second
+	// A stream is busy, and is missed as soon as an answer would be, once so many messages
+	// have each followed the last within SuspectAfter.
+	BusyStreak = 8
+)
+
+const (
+	// DialStagger passes before a second endpoint is dialled beside the first. It doubles with each further one.
+	DialStagger = 150 * time.Millisecond
+	// DialLimit outlasts the queue of handshakes at a replica that a whole fleet has just come to.
+	DialLimit = 10 * time.Second
+	// LongestRedial is under the 4 s that leases get after an outage.
+	FirstRedial, LongestRedial = 100 * time.Millisecond, 3 * time.Second
+	// ShunTime is how long an endpoint that has failed is dialled last.
+	ShunTime = 30 * time.Second
+	// SpareLife closes a second connection that nothing has used.
+	SpareLife = time.Minute
+	// DiscoverEvery is the mean time between two looks for a better replica.
+	DiscoverEvery = 2 * time.Minute
+	// QuietSpread spreads the return of watchers that have had no event lately, when their replica goes.
+	QuietSpread = 500 * time.Millisecond
+)
+
+const (
+	// A read goes to a second replica too after HedgeRead, or after HedgeAndDial if that takes a new connection.
+	HedgeRead, HedgeAndDial = 50 * time.Millisecond, 250 * time.Millisecond
+	// HedgeWrite outlasts an election. It is for a replica that answers probes and is cut off from the others.
+	HedgeWrite = 500 * time.Millisecond
+	// One call in extraCost may be hedged, and as many sent again after a refusal for overload. The others are the bursts.
+	extraCost, MostHedges, MostRetries = 10, 10, 100
+	// FirstRetry and LongestRetry bound the pause after a call or a stream has failed.
+	FirstRetry, LongestRetry = 20 * time.Millisecond, time.Second
+	// A refusal for overload takes longer pauses, which make four tries in 5 s where those would make twelve.
+	firstOverload, longestOverload = 500 * time.Millisecond, 4 * time.Second
+	// LeaderPatience is how long a caller who requires a leader waits while one replica after another has none.
+	LeaderPatience = 3 * time.Second
+	// AnchorLife is well within the 90 s for which the busiest cluster takes an anchor. See package clientwire.
+	AnchorLife = 30 * time.Second
+	// NoAnchorLife is how soon a cluster that takes no IDs is asked again.
+	NoAnchorLife = time.Second
+	// progressEvery is the shortest time between a watch stream's own requests for progress.
+	progressEvery = time.Second
+)
+
+const (
+	// DefaultRefresh is how often a mirror proves itself current.
+	DefaultRefresh = 30 * time.Second
+	// ProgressPause lies between the requests for progress of a caller who waits. A replica that is behind ignores one.
+	ProgressPause = 100 * time.Millisecond
+)
+
+// MostStrikes failures in a row make the client look for another replica. One can be an election's.
+const MostStrikes = 2
+
+// Fixed windows spare the ping with which gRPC follows each reply. A stream that is read slowly holds
+// its whole window in memory. This one carries 4 Gbit/s at 2 ms, and a larger message is not held to it.
+const StreamWindow, ConnectionWindow = 1 << 20, 16 << 20
+
+// ProgressInterval is how often a watch stream asks for progress. The answer spares an idle connection its probe.
+func ProgressInterval(idleProbe time.Duration) time.Duration {
+	return max(idleProbe*9/10, progressEvery)
+}
+
+// ShunnedSince takes the time at which an endpoint last failed, and is zero unless that was lately.
+func ShunnedSince(failed time.Time) time.Time {
+	if time.Since(failed) > ShunTime {
+		return time.Time{}
+	}
+	return failed
+}
+
+// RetryPause is the wait after so many failures of a call or a stream, the last with that error.
+func RetryPause(why error, failures int) time.Duration {
+	if Overloaded(why) {
+		return BackOff(failures, firstOverload, longestOverload)
+	}
+	return BackOff(failures, FirstRetry, LongestRetry)
+}
+
+// BackOff returns the pause after so many failures in a row.
+// It doubles up to longest, and is spread over its upper half.
+func BackOff(failures int, first, longest time.Duration) time.Duration {
+	if failures <= 0 {
+		return 0
+	}
+	pause := min(first<<min(failures-1, 16), longest)
+	return pause/2 + rand.N(pause/2)
+}
+
+// Spread returns a time around a mean, so that the clients of a fleet drift apart.
+func Spread(mean time.Duration) time.Duration { return mean*3/4 + rand.N(mean/2+1) }
