@@ -85,6 +85,7 @@ type run struct {
 	casualties     casualties
 	leaderAway     bool                         // a hook has taken it away
 	firstProcesses map[*testbed.Replica]float64 // when each was started, in a running cluster
+	replayedTo     int64                        // the revision at which the replayed history ends, before the leases' keys
 	start          time.Time
 	background     sync.WaitGroup // what runs beside the script
 	result         *Result

@@ -90,7 +90,15 @@ func (r *run) replayHistory(ctx context.Context) error {
 		return nil
 	}
 	r.enter(Replaying)
-	return r.dataset().Replay(ctx, r.bed.Admin, r.traffic(), r.history(), rand.New(rand.NewPCG(r.Seed, 1)))
+	err := r.dataset().Replay(ctx, r.bed.Admin, r.traffic(), r.history(), rand.New(rand.NewPCG(r.Seed, 1)))
+	if err != nil {
+		return err
+	}
+	now, err := r.bed.Admin.Get(ctx, dataset.Prefix)
+	if err == nil {
+		r.replayedTo = now.Header.Revision
+	}
+	return err
 }
 
 // awaitCleaning waits while a replica's garbage keeps falling. Ageing writes far
@@ -125,7 +133,7 @@ func (r *run) compactRegularly(ctx context.Context) {
 		if back := lag - len(marks); back <= 0 {
 			floor = marks[-back]
 		} else if r.Age > 0 && len(marks) > 0 {
-			floor = marks[0] - r.agedRevisions(time.Duration(back)*r.CompactEvery)
+			floor = r.replayedTo - r.agedRevisions(time.Duration(back)*r.CompactEvery)
 		}
 		through := r.bystander().Client
 		limited, cancel := context.WithTimeout(ctx, client.CallTimeout)
