@@ -227,7 +227,8 @@ func (m *Mirror) follow() {
 			failures = 1
 		}
 		if errors.Is(err, errOutdated) {
-			wait.Sleep(m.life, rules.BackOff(failures, rules.QuietSpread/2, rules.LongestRedial)) // a whole fleet may be about to list
+			// A whole fleet may be about to list.
+			wait.Sleep(m.life, rules.BackOff(failures, rules.QuietSpread/2, rules.LongestRedial))
 			err = m.list(m.life)
 		}
 		if err != nil && m.life.Err() == nil {

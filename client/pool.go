@@ -242,6 +242,7 @@ func (l *link) strike(failures int32) {
 	}
 	go func() {
 		defer l.beingReplaced.Store(false)
-		l.pool.replace(l.left, l, errFailing, func() bool { return l.strikes.Load() >= rules.MostStrikes && l.left.Err() == nil })
+		failing := func() bool { return l.strikes.Load() >= rules.MostStrikes && l.left.Err() == nil }
+		l.pool.replace(l.left, l, errFailing, failing)
 	}()
 }

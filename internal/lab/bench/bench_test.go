@@ -198,7 +198,8 @@ func TestEachGateCanFail(t *testing.T) {
 
 func TestAKilledLeaderFailsNoCallThroughTheClient(t *testing.T) {
 	o := tiny(t, KillLeader)
-	o.Client, o.TLS, o.Auth, o.Settle, o.CompactEvery = "swapline", true, true, 3*time.Second, 0
+	o.Client, o.TLS, o.Auth, o.Settle, o.CompactEvery = "lean-swapline", true, true, 3*time.Second, 0
+	o.RealOneIn, o.Cached = 2, 0.5
 	r, err := Run(t.Context(), o)
 	requireRight(t, r, err)
 	for _, gate := range roamingGates(r) {

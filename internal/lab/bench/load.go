@@ -54,8 +54,15 @@ type Load struct {
 	PingTimeout  time.Duration `group:"Load" json:"ping_timeout_ns" default:"2s" help:"If no answer comes in this time, it connects elsewhere."`
 	Shape        `embed:""`
 	Contents     `embed:"" group:"Load"`
+	Clients      `embed:"" group:"Load"`
+}
 
-	Client string `group:"Load" json:"client" enum:"lean,clientv3,swapline" default:"lean" help:"One of ${enum}."`
+// Clients is how the machines behave towards the store.
+type Clients struct {
+	Client string `json:"client" enum:"lean,clientv3,swapline,lean-swapline" default:"lean" help:"One of ${enum}."`
+
+	RealOneIn int     `json:"real_one_in" default:"100" help:"With lean-swapline: one client in so many is real."`
+	Cached    float64 `json:"cached,omitempty" help:"The fraction of --reads that Follow's copy answers."`
 }
 
 // Contents is what the values are like, and what the file has been through.
@@ -99,6 +106,12 @@ func (l Load) check() error {
 		return errors.New("rates and counts cannot be negative")
 	case !(slices.Min(fractions) >= 0 && slices.Max(fractions) <= 1 && l.Skew >= 0 && l.Skew < 1):
 		return errors.New("--prefix-reads, --lapse and --relist are fractions, and --skew is one below 1")
+	case !(l.Cached >= 0 && l.Cached < 1) || l.RealOneIn < 0:
+		return errors.New("--cached is a fraction below 1, and --real-one-in is a count")
+	case l.Cached > 0 && (!l.roams() || l.Observers > 0):
+		return errors.New("--cached needs --client swapline or lean-swapline, and no --observers")
+	case l.roams() && (l.AimReaders || l.Watches > 0):
+		return errors.New("our client chooses its own replica, so it takes no --aim-readers or --watches")
 	case l.ColdGroups < 0:
 		return errors.New("--cold-groups cannot be negative")
 	case l.groups() < l.connections() || l.SmallGroups+l.ColdGroups >= l.groups():
@@ -119,8 +132,10 @@ func (l Load) check() error {
 	return nil
 }
 
-// roams reports whether the load uses package client, which hides failures from it.
-func (l Load) roams() bool { return l.Client == "swapline" }
+// roams reports whether the load uses package client or its lean copy, which hide failures from it.
+func (c Clients) roams() bool { return c.Client == "swapline" || c.isCopy() }
+
+func (c Clients) isCopy() bool { return c.Client == "lean-swapline" }
 
 func (l Load) connections() int { return cmp.Or(l.Connections, l.Machines) }
 func (l Load) groups() int      { return cmp.Or(l.Groups, l.connections()) }
@@ -137,9 +152,13 @@ func (l Load) keepAlives() float64 { return l.KeepAlives * l.Scale * l.growth() 
 
 func (l Load) config() fleet.Config {
 	config := fleet.Config{
-		Data: l.dataset(), Seed: l.Seed, Stock: l.Client != "lean", Pings: client.Pings{After: l.Ping, Timeout: l.PingTimeout},
+		Data: l.dataset(), Seed: l.Seed, Pings: client.Pings{After: l.Ping, Timeout: l.PingTimeout},
 		Connections: l.connections(), Observers: l.Observers, SharedWatches: l.SharedWatches, Page: l.Page,
 		Broadcast: l.Broadcasts > 0, Audience: l.Audience, Roaming: l.roams(), AskProgress: l.Resume,
+	}
+	config.Stock, config.Mirrors = l.Client != "lean" && !l.isCopy(), l.Cached > 0
+	if l.isCopy() {
+		config.RealOneIn = l.RealOneIn
 	}
 	if l.KeepAlives > 0 {
 		config.Leases, config.KeepAlives, config.LeaseTTL, config.Lapse = l.Machines, l.keepAlives(), l.leaseTTL(), l.Lapse
@@ -195,6 +214,7 @@ func (l Load) pace() fleet.Pace {
 	scale := l.Scale * l.growth()
 	return fleet.Pace{
 		Reads: l.Reads * scale, Serializable: l.Serializable, PrefixReads: l.PrefixReads, Skew: l.Skew,
+		Cached: l.Cached,
 		Writes: l.Writes * scale, SmallWrites: l.SmallWrites * scale, WaveWrites: l.WaveWrites * scale, Compare: l.Compare,
 		Scans: l.Scans * l.growth(), ScanKeys: l.ScanKeys, Broadcasts: l.Broadcasts * l.growth(),
 		Relist: l.Relist, RelistOver: l.RelistOver, Resume: l.Resume,

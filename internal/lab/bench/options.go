@@ -167,6 +167,8 @@ func (o Options) check() error {
 		return errors.New("--certs needs --endpoints, and takes the place of --cacert and --user")
 	case o.Users < 0 || o.Users > 0 && (!o.Auth || running && !o.ClientCerts):
 		return errors.New("--users is a count, and needs --auth. With --endpoints it needs --client-certs too")
+	case o.Users > 0 && !o.ClientCerts && o.isCopy():
+		return errors.New("--client lean-swapline does not log in: add --client-certs, or leave out --users")
 	case o.ClientCerts && (!o.TLS || o.Users == 0 || o.Racks > 0):
 		return errors.New("--client-certs needs --tls, --auth and --users, and chooses --racks itself")
 	case !(o.Link >= 0) || math.IsInf(o.Link, 0):

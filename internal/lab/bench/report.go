@@ -55,6 +55,7 @@ func (r *Result) writeSetting(out io.Writer) {
 	if note := r.Staging.describe(); note != "" {
 		fmt.Fprintln(out, note)
 	}
+	l.writeClients(out)
 	if r.Copies > 1 {
 		fmt.Fprintf(out, "This is copy %d of %d; 'swapline bench merge' gives the figures of the whole load.\n", r.Copy, r.Copies)
 	}
@@ -95,6 +96,22 @@ func (r *Result) writeConditions(out io.Writer) {
 			r.Relay.Cores, Count(late.Count), Short(late.Quantile(0.99)))
 	}
 	fmt.Fprintln(out)
+}
+
+// writeClients says what was played in place of clients like etcd's.
+func (l Load) writeClients(out io.Writer) {
+	if l.isCopy() && l.RealOneIn > 0 {
+		fmt.Fprintf(out, "One client in %d is package client. The others are lean copies of it.\n", l.RealOneIn)
+	} else if l.isCopy() {
+		fmt.Fprintln(out, "All clients are lean copies of package client.")
+	}
+	if l.Cached > 0 {
+		fmt.Fprintf(out, "Clients answer %.0f%% of the reads from their own copies, which is not linearizable. "+
+			"Only %s reads/s reach the store.\n", 100*l.Cached, Count(l.pace().Reads*(1-l.Cached)))
+	}
+	if l.roams() && l.Relist == 0 {
+		fmt.Fprintln(out, "They leave a replica that is away by themselves, and no crowd meets it on its return.")
+	}
 }
 
 func (l Load) describeHistory() string {

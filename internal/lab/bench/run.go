@@ -358,7 +358,8 @@ func (r *run) startTraffic(ctx context.Context) error {
 		return fmt.Errorf("this copy was ready %v too late: check --start-at and the clocks", late.Round(time.Millisecond))
 	}
 	r.start = now.Add(at.Sub(now)) // on the monotonic clock
-	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn(), Bystander: r.Copy == 0 && max(r.connections(), r.Readers) >= leastCrowd}
+	plan := fleet.Plan{Pace: r.pace(), At: r.start, LapseAt: r.plannedReturn()}
+	plan.Bystander = r.Copy == 0 && (r.roams() || max(r.connections(), r.Readers) >= leastCrowd)
 	if r.Profiles != "" {
 		plan.Profile = r.profilePath("worker")
 	}

@@ -71,6 +71,10 @@ var scenes = []scene{
 			"keep-alives=50000 lease-ttl=20s lapse=0.05 writes=22000 small-writes=9780 reads=20000 prefix-reads=0.5 scans=0",
 	},
 	{name: "direct", flags: directFlags, real: realFlags, inSwap: "most-connections=0"},
+	{ // Our client leaves a replica that is away and lists nothing again, so its crowd is that replica's clients.
+		name: "direct-cached", real: realFlags,
+		flags: directFlags + "client=lean-swapline cached=0.95 serializable=0 relist=0",
+	},
 	{ // with a history so short that compaction passes the watches that hear nothing
 		name: "direct-idle", real: realFlags + "history=10s", inSwap: "most-connections=0",
 		flags: directFlags + "resume=true",

@@ -111,7 +111,8 @@ func summarize(r *Result) Summary {
 		s.During = stretch(r, window)
 	}
 	s.LateReads = r.Record.Sum(window, record.Read).Late
-	rate := r.Load.pace().Reads * (1 - r.Load.Serializable*(1-r.Load.PrefixReads)) / float64(r.Copies)
+	asked := r.Load.pace().Reads * (1 - r.Load.Cached)
+	rate := asked * (1 - r.Load.Serializable*(1-r.Load.PrefixReads)) / float64(r.Copies)
 	if (r.Load.Readers > 0 || r.Load.Herd > 0) && t.Steady.Length() > 0 { // they have no set rate
 		rate = float64(s.Steady.Latency[record.Read].Count) / t.Steady.Length().Seconds()
 	}

@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // HTTP/2's defaults, which grpc-go starts from too.
@@ -38,6 +40,7 @@ type leanConn struct {
 	err    error // set once the connection is broken
 	// greeted is called once: with nil at the server's first settings, or else with err.
 	greeted   func(error)
+	onFail    func()     // if set, is called before its calls and streams end
 	handshake *handshake // until it is over
 	token     *field     // from UseToken
 	retired   bool
@@ -94,7 +97,11 @@ func (c *leanConn) begin(fd int, to origin, greeted func(error)) {
 }
 
 func (c *leanConn) writePreface() {
-	c.writeFrame(http2.FrameSettings, 0, 0, nil)
+	if c.inflow.fixed {
+		c.widen(rules.StreamWindow, rules.ConnectionWindow)
+	} else {
+		c.writeFrame(http2.FrameSettings, 0, 0, nil)
+	}
 	c.out = slices.Insert(c.out, 0, []byte(http2.ClientPreface)...)
 }
 
@@ -107,11 +114,16 @@ func (c *leanConn) greet(err error) {
 
 // Call implements Conn.
 func (c *leanConn) Call(method string, request, reply proto.Message, done func(error)) {
+	c.call(method, request, reply, done)
+}
+
+func (c *leanConn) call(method string, request, reply proto.Message, done func(error)) *leanStream {
 	s := &leanStream{conn: c, reply: reply, done: done, deadline: time.Now().Add(CallTimeout)}
 	if c.open(method, s) {
 		s.inCalls = c.loop.calls.PushBack(s)
 		s.Send(request)
 	}
+	return s
 }
 
 // Open implements Conn.
@@ -129,6 +141,9 @@ func (c *leanConn) UseToken(token string) {
 
 // Poll implements Conn.
 func (c *leanConn) Poll() { c.read(time.Now()) }
+
+// hasInput reports whether the connection is in line to be read.
+func (c *leanConn) hasInput() bool { return c.inLine != [lines]bool{} }
 
 // Retired implements Conn.
 func (c *leanConn) Retired() bool { return c.retired || c.err != nil }
@@ -270,6 +285,9 @@ func (c *leanConn) fail(cause error) {
 	c.greet(c.err)
 	c.loop.remove(c)
 	c.socket.close()
+	if c.onFail != nil {
+		c.onFail()
+	}
 	for _, s := range c.streams.all() {
 		s.end(c.err)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,8 +9,11 @@ import (
 	"net/netip"
 	"net/url"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // Dialer makes a loop's connections.
@@ -18,17 +22,37 @@ type Dialer struct {
 	Target Target
 	// Stock makes each connection with clientv3 instead of the lean client.
 	Stock bool
-	// Roaming, with Stock, makes it with Swapline's own client instead, which ignores the endpoint that is dialled.
-	Roaming bool
+	// Roaming makes it with Swapline's own client instead, or without Stock with a lean copy of that.
+	// Both ignore the endpoint that is dialled.
+	Roaming   bool
+	IdleProbe time.Duration // theirs; zero means the default
+	// WhenFree, if set, puts off the dials of the lean copy, as [Loop.Defer] does.
+	WhenFree func(func())
 	// Loopback is the source address for loopback endpoints, if not nil. Each
 	// source address has its own 28,000 ports.
 	Loopback net.IP
 	Pings    Pings
+
+	fixedWindows bool
+}
+
+func (d Dialer) idleProbe() time.Duration { return cmp.Or(d.IdleProbe, rules.DefaultIdleProbe) }
+
+func (d Dialer) whenFree(run func()) {
+	if d.WhenFree == nil {
+		run()
+		return
+	}
+	d.WhenFree(run)
 }
 
 // Dial connects to one endpoint, and later calls done on the loop. Like grpc-go, it waits until
 // the server has taken the connection up. That lasts until it is closed or the context ends.
 func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error)) {
+	if d.Roaming {
+		d.dialRoaming(ctx, done)
+		return
+	}
 	address, err := parseEndpoint(endpoint)
 	var secure *tls.Config
 	if err == nil {
@@ -40,6 +64,7 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 			return
 		}
 		conn := d.Loop.takeConn(secure)
+		conn.inflow.fixed = d.fixedWindows
 		conn.begin(fd, origin{address.Scheme, address.Host, d.Target.Token}, func(err error) {
 			if d.Pings.After > 0 {
 				conn.pingWhenQuiet(d.Pings)
@@ -56,10 +81,7 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 		return
 	}
 	go func() {
-		if d.Roaming {
-			conn, err := d.dialRoaming(ctx)
-			d.Loop.Post(func() { done(conn, err) })
-		} else if d.Stock {
+		if d.Stock {
 			conn, err := d.dialStock(ctx, address)
 			d.Loop.Post(func() { done(conn, err) })
 		} else if fd, err := d.dialSocket(ctx, address); !d.Loop.Post(func() { begin(fd, err) }) && err == nil {
@@ -72,7 +94,7 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 // Each client of a real crowd has a processor of its own for them. The server sees no difference.
 func (d Dialer) Prepare(endpoint string) {
 	address, err := parseEndpoint(endpoint)
-	if err != nil || d.Stock {
+	if err != nil || d.Stock || d.Roaming {
 		return
 	}
 	secure, err := d.tlsConfig(address)

@@ -39,6 +39,8 @@ type Loop struct {
 	unflushed     []*leanConn
 	calls         list.List // of *leanStream, in order of deadline
 	timers        timers
+	born          time.Time
+	ticks         map[int64][]func() // see Soon
 	backlog       backlog
 	events        []unix.EpollEvent
 	ready         [lines][]visit
@@ -69,7 +71,7 @@ func NewLoop() (*Loop, error) {
 	l := &Loop{
 		epoll: epoll, knownBlocks: map[string]headerBlock{}, fields: fieldSet{}, callFields: map[callKind]*callFields{}, tlsConfigs: map[tlsTarget]*tls.Config{},
 		readBuffer: make([]byte, readBytes), events: make([]unix.EpollEvent, pollBatch),
-		hellos: map[*tls.Config][]*leanConn{},
+		hellos: map[*tls.Config][]*leanConn{}, born: time.Now(), ticks: map[int64][]func(){},
 	}
 	if l.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))

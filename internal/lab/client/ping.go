@@ -29,7 +29,7 @@ func (c *leanConn) pingWhenQuiet(pings Pings) {
 	c.writeFrame(http2.FramePing, 0, 0, make([]byte, len(bandwidthProbe)))
 	before := c.heard
 	c.loop.After(pings.Timeout, func() {
-		if c.heard.Equal(before) && c.inLine == [lines]bool{} {
+		if c.heard.Equal(before) && !c.hasInput() {
 			c.fail(errSilent)
 		}
 		c.pingWhenQuiet(pings)

@@ -13,15 +13,28 @@ import (
 	swapline "github.com/swapline/swapline/client"
 )
 
-// dialRoaming connects with Swapline's own client, which is given every endpoint and chooses for itself.
-func (d Dialer) dialRoaming(ctx context.Context) (Conn, error) {
+// dialRoaming connects with a client that is given every endpoint and chooses for itself.
+func (d Dialer) dialRoaming(ctx context.Context, done func(Conn, error)) {
+	if !d.Stock {
+		d.dialRoamer(ctx, done)
+		return
+	}
+	go func() {
+		conn, err := d.dialPackage(ctx)
+		d.Loop.Post(func() { done(conn, err) })
+	}()
+}
+
+// dialPackage connects with package client itself.
+func (d Dialer) dialPackage(ctx context.Context) (Conn, error) {
 	secure, err := d.Target.TLS()
 	if err != nil {
 		return nil, err
 	}
 	conn, err := swapline.NewConn(swapline.Config{
-		Endpoints: d.Target.Endpoints, TLS: secure, NoDiscovery: true, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return d.dialTCP(ctx, address) },
+		Endpoints: d.Target.Endpoints, TLS: secure, NoDiscovery: true, IdleProbe: d.IdleProbe,
+		Logger: slog.New(slog.DiscardHandler),
+		Dial:   func(ctx context.Context, _, address string) (net.Conn, error) { return d.dialTCP(ctx, address) },
 	})
 	if err != nil {
 		return nil, err

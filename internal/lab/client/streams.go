@@ -52,6 +52,8 @@ func (t *streamTable) remove(s *leanStream) {
 	}
 }
 
+func (t *streamTable) any() bool { return len(t.twoWay)+len(t.calls) > 0 }
+
 // all lists the streams in a slice of its own, so that they may be ended meanwhile.
 func (t *streamTable) all() []*leanStream {
 	return slices.DeleteFunc(slices.Concat(t.twoWay, t.calls), func(s *leanStream) bool { return s == nil })

@@ -30,6 +30,38 @@ func (l *Loop) After(wait time.Duration, run func()) {
 	heap.Push(&l.timers, &timer{time.Now().Add(wait), run})
 }
 
+// soonTick is how much later than it was asked to Soon may run a function.
+const soonTick = 5 * time.Millisecond
+
+// Soon is After for the timers that every request sets, and that seldom have anything to do. Those of
+// one tick share a place in the heap, whose cache misses would otherwise cost more than the request.
+func (l *Loop) Soon(wait time.Duration, run func()) {
+	if wait <= 0 {
+		l.After(0, run)
+		return
+	}
+	tick := int64((time.Since(l.born)+wait)/soonTick) + 1
+	if l.ticks[tick] == nil {
+		l.After(time.Until(l.born.Add(time.Duration(tick)*soonTick)), func() { l.runTick(tick) })
+	}
+	l.ticks[tick] = append(l.ticks[tick], run)
+}
+
+// runTick leaves what it cannot do in a short while to a later turn.
+func (l *Loop) runTick(tick int64) {
+	runs := l.ticks[tick]
+	now := min(len(runs), turnWrites)
+	l.ticks[tick] = runs[now:]
+	if now < len(runs) {
+		heap.Push(&l.timers, &timer{l.born.Add(time.Duration(tick) * soonTick), func() { l.runTick(tick) }})
+	} else {
+		delete(l.ticks, tick)
+	}
+	for _, run := range runs[:now] {
+		run()
+	}
+}
+
 // runTimers ends overdue calls and runs what is due, for one turn. Timers that renew
 // themselves would otherwise keep a loop that is behind from the input that stops them.
 func (l *Loop) runTimers(now time.Time) {

@@ -14,7 +14,8 @@ var bandwidthProbe = []byte{2, 4, 16, 16, 9, 14, 7, 7}
 
 // inflow is a connection's side of the flow control of replies.
 type inflow struct {
-	window  int // of the connection, and of each stream
+	window  int  // of the connection, and of each stream
+	fixed   bool // as package client has it, so there are no probes
 	unacked int
 	probing bool // a bandwidth probe awaits its acknowledgement
 	sample  int  // the bytes that have come since it left
@@ -26,7 +27,7 @@ func (f *inflow) ackThreshold() int { return f.window / 4 }
 // received counts a frame of data. It starts a probe, unless the windows can grow no more.
 func (c *leanConn) received(size int) {
 	f := &c.inflow
-	probe := !f.probing && f.window < largestWindow
+	probe := !f.fixed && !f.probing && f.window < largestWindow
 	if f.unacked += size; probe || f.unacked >= f.ackThreshold() {
 		c.writeNumber(http2.FrameWindowUpdate, 0, f.unacked)
 		f.unacked = 0
@@ -42,13 +43,14 @@ func (c *leanConn) received(size int) {
 func (c *leanConn) probed() {
 	f := &c.inflow
 	if f.probing = false; 3*f.sample >= 2*f.window {
-		c.widen(min(2*f.sample, largestWindow))
+		window := min(2*f.sample, largestWindow)
+		c.widen(window, window)
 	}
 }
 
-func (c *leanConn) widen(window int) {
+func (c *leanConn) widen(window, ofConnection int) {
 	setting := binary.BigEndian.AppendUint16(nil, uint16(http2.SettingInitialWindowSize))
 	c.writeFrame(http2.FrameSettings, 0, 0, binary.BigEndian.AppendUint32(setting, uint32(window)))
-	c.writeNumber(http2.FrameWindowUpdate, 0, window-c.inflow.window)
+	c.writeNumber(http2.FrameWindowUpdate, 0, ofConnection-c.inflow.window)
 	c.inflow.window = window
 }

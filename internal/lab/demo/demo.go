@@ -20,7 +20,7 @@ import (
 var run = bench.Options{
 	Load: bench.Load{
 		Data: 40_000_000, Machines: 500, Reads: 2000, Serializable: 0.1, Writes: 200, KeepAlives: 50, Scale: 1,
-		Scans: 1, ScanKeys: 1000, CompactEvery: 8 * time.Second, Seed: 1, Client: "lean",
+		Scans: 1, ScanKeys: 1000, CompactEvery: 8 * time.Second, Seed: 1, Clients: bench.Clients{Client: "lean"},
 	},
 	Script: bench.Script{
 		Fault: bench.Partition, Steady: 3 * time.Second, Retain: 1500 * time.Millisecond, Settle: 2 * time.Second,

@@ -29,6 +29,7 @@ type agent struct {
 	shard        *shard
 	number       int
 	team         []*agent // whose connections it may borrow
+	observer     bool
 	home         string
 	link         *link // nil while it is not connected
 	dialling     bool  // its home
@@ -48,13 +49,21 @@ type link struct {
 	client.Conn
 	endpoint string
 	renewals client.Stream
-	calls    int  // in flight
-	leaving  bool // it is closed once there are none
+	sample   *shard // set if its calls are also recorded as the real client's
+	calls    int    // in flight
+	leaving  bool   // it is closed once there are none
 }
 
 // Call implements client.Conn.
 func (l *link) Call(method string, request, reply proto.Message, done func(error)) {
 	l.calls++
+	if l.sample != nil {
+		began, then := time.Now(), done
+		done = func(err error) {
+			l.sample.record.Observe(record.RealClient, began, time.Now(), err)
+			then(err)
+		}
+	}
 	l.Conn.Call(method, request, reply, func(err error) {
 		if l.calls--; l.leaving {
 			l.leave()
@@ -143,14 +152,22 @@ func (a *agent) setLink(l *link) {
 
 func (a *agent) connected(l *link) {
 	a.setLink(l)
-	l.renewals = l.Open(pb.Lease_LeaseKeepAlive_FullMethodName, &pb.LeaseKeepAliveResponse{}, func(reply proto.Message, err error) {
+	if a.isSample() {
+		l.sample = a.shard
+	}
+	l.renewals = a.openRenewals(l)
+	a.resume("")
+}
+
+func (a *agent) openRenewals(l *link) client.Stream {
+	like := &pb.LeaseKeepAliveResponse{}
+	return l.Open(pb.Lease_LeaseKeepAlive_FullMethodName, like, func(reply proto.Message, err error) {
 		if err != nil {
 			a.lose(l, err)
 			return
 		}
 		a.shard.renewed(reply.(*pb.LeaseKeepAliveResponse))
 	})
-	a.resume("")
 }
 
 // lose follows the end of a keep-alive stream. As in clientv3, a connection that is still good gets another.

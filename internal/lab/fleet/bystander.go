@@ -27,6 +27,8 @@ type bystander struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	reading sync.WaitGroup
+	// standsIn is set if the agents' client hides its attempts.
+	standsIn bool
 
 	mu      sync.Mutex
 	avoided string
@@ -36,6 +38,7 @@ type bystander struct {
 
 func newBystander(config Config) *bystander {
 	b := &bystander{target: config.Target, keys: keyspace{data: config.Data}, record: record.New()}
+	b.standsIn = config.Roaming
 	b.ctx, b.cancel = context.WithCancel(context.Background())
 	return b
 }
@@ -74,6 +77,9 @@ func (b *bystander) read(conn *grpc.ClientConn, endpoint string) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.standsIn {
+		b.record.Observe(record.Wait, began, ended, nil)
+	}
 	if b.record.Observe(record.Bystander, began, ended, nil); err != nil {
 		return
 	}

@@ -5,8 +5,7 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
+	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -76,6 +75,7 @@ func (s *shard) listEach(spans []span) {
 // A debt is the latest write of a key, which the key's watcher has not had.
 type debt struct {
 	agent    *agent
+	watcher  *watcher
 	key      int
 	revision int64
 	told     int64 // the revision through which the watcher has been told that it has everything
@@ -91,7 +91,7 @@ func (s *shard) debts(yield func(debt) bool) {
 				continue
 			}
 			for i, last := 0, s.lastWrites[w.span]; i < w.count; i++ {
-				d, heard := debt{agent: a, key: w.first + i}, int64(0)
+				d, heard := debt{agent: a, watcher: w, key: w.first + i}, int64(0)
 				if last != nil {
 					d.revision = last[i].revision
 				} else if key := s.key(d.key); key != nil {
@@ -112,16 +112,16 @@ func (s *shard) debts(yield func(debt) bool) {
 // so that a store which thinks that it has delivered them says so. Once none is late it judges
 // them in the same turn, since a watcher that lists again a moment later is owed all of its keys.
 func (s *shard) awaitEvents() (judged bool) {
-	asked := map[*watchStream]time.Time{}
+	asked := map[client.Stream]time.Time{}
 	s.await(func() (late int) {
 		for d := range s.debts {
 			if d.skipped() {
 				continue
 			}
 			late++
-			if stream := d.agent.watches; stream != nil && time.Since(asked[stream]) >= progressInterval {
+			if stream := d.watcher.stream; stream != nil && time.Since(asked[stream]) >= progressInterval {
 				asked[stream] = time.Now()
-				stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+				stream.Send(client.ProgressRequest)
 			}
 		}
 		if judged = late == 0; judged {
@@ -141,7 +141,7 @@ func (s *shard) judgeWatchers() {
 		case stream == nil:
 			s.record.LateEvents["no stream"]++
 		default:
-			s.record.LateEvents[stream.endpoint]++
+			s.record.LateEvents[stream.link.endpoint]++
 		}
 	}
 }

@@ -44,11 +44,14 @@ type Config struct {
 	Target client.Target
 	Users  client.Users // if there are any, an agent that connects again logs in as one
 	// With Certified, each agent shows a user's certificate. If Data has racks, it has one for each user.
-	Certified   client.CertifiedUsers
-	Data        dataset.Dataset
-	Seed        uint64
-	Stock       bool // connect with clientv3
-	Roaming     bool // or, if both are set, with Swapline's own client
+	Certified client.CertifiedUsers
+	Data      dataset.Dataset
+	Seed      uint64
+	Stock     bool // connect with clientv3
+	Roaming   bool // or, if both are set, with Swapline's own client; without Stock, with its lean copy
+	RealOneIn int  // among those copies, one agent in so many has the real client
+	// Mirrors has agents act as that client's Follow and Register do. See mirror.go.
+	Mirrors     bool
 	Pings       client.Pings
 	Connections int // one for each agent; the agents share out the groups, and watch each
 	// Observers are more agents, which each watch all groups with previous values, in place of those watches.
@@ -72,6 +75,7 @@ type Pace struct {
 	Reads        float64
 	Serializable float64 // the fraction of reads that are
 	PrefixReads  float64 // the fraction that take a whole group
+	Cached       float64 // the fraction that an agent answers from its own copy; the two above are of the rest
 	Writes       float64
 	SmallWrites  float64 // those of them that go round the small groups
 	WaveWrites   float64 // more, during a wave

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
@@ -244,9 +245,9 @@ func playAt(t *testing.T, pace fleet.Pace, watches int, config fleet.Config, tam
 }
 
 // startProxy relays every method, and passes each reply through tamper.
-func startProxy(t *testing.T, store *grpc.ClientConn, tamper tamper) string {
+func startProxy(t *testing.T, store *grpc.ClientConn, tamper tamper, options ...grpc.ServerOption) string {
 	var oneAtATime sync.Mutex
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, near grpc.ServerStream) error {
+	relay := grpc.UnknownServiceHandler(func(_ any, near grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(near)
 		newRequest, newReply := messagesOf(method)
 		far, err := store.NewStream(near.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
@@ -273,7 +274,8 @@ func startProxy(t *testing.T, store *grpc.ClientConn, tamper tamper) string {
 			return nil
 		}
 		return err
-	}))
+	})
+	server := grpc.NewServer(append(options, relay)...)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -285,7 +287,11 @@ func startProxy(t *testing.T, store *grpc.ClientConn, tamper tamper) string {
 
 func messagesOf(path string) (request, reply func() proto.Message) {
 	name := protoreflect.FullName(strings.ReplaceAll(path[1:], "/", "."))
-	method, _ := protoregistry.GlobalFiles.FindDescriptorByName(name)
+	method, err := protoregistry.GlobalFiles.FindDescriptorByName(name)
+	if err != nil { // an admin call
+		bytes := func() proto.Message { return new(wrapperspb.BytesValue) }
+		return bytes, bytes
+	}
 	maker := func(message protoreflect.MessageDescriptor) func() proto.Message {
 		kind, _ := protoregistry.GlobalTypes.FindMessageByName(message.FullName())
 		return func() proto.Message { return kind.New().Interface() }

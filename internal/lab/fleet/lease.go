@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -27,6 +28,8 @@ const (
 type lease struct {
 	id        int64
 	agent     *agent
+	on        *link // that has its stream, with Config.Mirrors
+	stream    client.Stream
 	held      bool
 	renewDue  time.Time // of the keep-alive that awaits an answer
 	offered   time.Time // when it was granted, or its latest keep-alive was sent or had no connection
@@ -105,16 +108,38 @@ func (l *lease) renew(due time.Time) {
 	l.offered = now
 	link := s.route(l.agent, "")
 	if link != nil {
-		link.renewals.Send(&pb.LeaseKeepAliveRequest{ID: l.id})
+		l.streamOn(link).Send(&pb.LeaseKeepAliveRequest{ID: l.id})
 	}
+	l.awaitAnswer(link, due)
+}
+
+// awaitAnswer leaves the repeats to our own client, for as long as that is open. link may be nil.
+func (l *lease) awaitAnswer(link *link, due time.Time) {
+	s := l.agent.shard
 	s.loop.After(resendAfter, func() {
 		if link != nil && l.renewDue.Equal(due) {
 			link.Poll()
 		}
-		if l.renewDue.Equal(due) {
+		switch {
+		case !l.renewDue.Equal(due):
+		case s.Roaming && link != nil && !link.Retired():
+			l.offered = time.Now()
+			l.awaitAnswer(link, due)
+		default:
 			l.renew(due)
 		}
 	})
+}
+
+// streamOn returns the stream for the lease's keep-alives. Register opens one for each lease.
+func (l *lease) streamOn(link *link) client.Stream {
+	if !l.agent.shard.Mirrors {
+		return link.renewals
+	}
+	if l.on != link {
+		l.on, l.stream = link, l.agent.openRenewals(link)
+	}
+	return l.stream
 }
 
 // noteNeglect blames the shard if it has given the store the right to end the lease.

@@ -59,22 +59,28 @@ func (s *reader) attempt(r *read) {
 		}
 		return
 	}
-	reply := &pb.RangeResponse{}
+	reply, hidden := &pb.RangeResponse{}, s.attemptsHidden()
 	l.Call(pb.KV_Range_FullMethodName, r.request, reply, func(err error) {
 		now := time.Now()
-		if !r.since.IsZero() && !s.failure.froze(l.endpoint) {
+		if !r.since.IsZero() && !s.failure.froze(l.endpoint) && !hidden && !s.attemptsHidden() {
 			s.record.Observe(record.Wait, r.since, now, nil)
 			if l.endpoint == s.plan.Victim {
 				s.record.Observe(record.VictimWait, r.since, now, nil)
 			}
 		}
-		if status.Code(err) != codes.Unavailable {
+		if status.Code(err) != codes.Unavailable || s.Roaming { // that client has tried again already
 			s.conclude(r, reply, now, err)
 			return
 		}
 		r.refusedBy = l.endpoint
 		s.refused(r, err)
 	})
+}
+
+// attemptsHidden reports whether a call may be several attempts, one of them at a replica that is away.
+// The bystander's attempts then stand for the agents'.
+func (s *reader) attemptsHidden() bool {
+	return s.Roaming && (s.avoided != "" || len(s.failure.Endpoints) > 0)
 }
 
 // retryStranded lets reads go on that have a connection again, or are overdue. They wait
@@ -112,6 +118,10 @@ func (s *reader) refused(r *read, err error) {
 }
 
 func (s *reader) sendRead(due time.Time) {
+	if s.plan.Cached > 0 && s.random.Float64() < s.plan.Cached {
+		s.readCopy(s.pickKey(), due)
+		return
+	}
 	if s.plan.PrefixReads == 0 || s.random.Float64() >= s.plan.PrefixReads {
 		s.readAnyKey(false, due, nil)
 		return

@@ -41,6 +41,7 @@ type shard struct {
 
 	reader   reader
 	scanner  scanner
+	mirrors  []mirror // with Config.Mirrors; those of its groups come first, in order
 	leases   []lease
 	doomed   []*lease
 	started  int // agents that have begun to join
@@ -79,13 +80,16 @@ func newShard(config Config, index, count int) (*shard, error) {
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(), scale: 1,
 	}
-	s.dialer.Roaming = config.Roaming
+	s.dialer.Roaming, s.dialer.WhenFree = config.Roaming, s.whenFree
 	s.reader.shard, s.scanner.shard = s, s
 	s.makeAgents()
 	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
 	s.assignWatchers()
 	if s.makeLeases(); len(s.leases) > 0 {
 		s.renewals = []*source{s.renewalSource()}
+	}
+	if s.Mirrors {
+		s.renewals = append(s.renewals, s.refreshSource())
 	}
 	loop.OnLap = func(replies bool, began, ended time.Time) {
 		kind := record.StreamLap

@@ -22,6 +22,9 @@ const (
 // CommonPrefixes are what every user needs, beside its own rack.
 var CommonPrefixes = []string{alivePrefix, lapsingPrefix, jobsPrefix, string(broadcastKey), dataset.SharedPrefix}
 
+// anywhere is the home of an agent whose client chooses its own replica. It is never avoided, and never the victim.
+const anywhere = "any replica"
+
 // makeAgents gives the agent with number n the user, and so the rack, n modulo the count of users.
 func (s *shard) makeAgents() {
 	teams := 1
@@ -30,6 +33,9 @@ func (s *shard) makeAgents() {
 	}
 	s.teams = make([][]*agent, teams)
 	endpoints := s.Target.Endpoints
+	if s.Roaming {
+		endpoints = []string{anywhere}
+	}
 	for i := range s.portion(s.Connections) {
 		team, place := i%teams, i/teams
 		a := &agent{shard: s, number: i*s.count + s.index, home: endpoints[(place+team+s.index)%len(endpoints)]}
@@ -41,7 +47,8 @@ func (s *shard) makeAgents() {
 	}
 	s.everyone = slices.Clone(s.agents)
 	for number := s.index; number < s.Observers; number += s.count {
-		observer := &agent{shard: s, number: number, team: s.agents, home: endpoints[number%len(endpoints)]}
+		observer := &agent{shard: s, number: number, team: s.agents, observer: true}
+		observer.home = endpoints[number%len(endpoints)]
 		s.everyone = append(s.everyone, observer)
 	}
 }
@@ -62,5 +69,12 @@ func (a *agent) certifiedDialer() client.Dialer {
 	if users.Count > 0 {
 		dialer.Target.CertFile = users.File(a.number % users.Count)
 	}
+	dialer.Stock = dialer.Stock || a.isSample()
 	return dialer
+}
+
+// isSample reports whether the agent has the real client, among lean copies of it. Each shard has its share of those.
+func (a *agent) isSample() bool {
+	s := a.shard
+	return s.RealOneIn > 0 && !a.observer && a.number/s.count%s.RealOneIn == 0
 }

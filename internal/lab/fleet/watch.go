@@ -18,7 +18,7 @@ import (
 // watchStream carries an agent's watches.
 type watchStream struct {
 	client.Stream
-	endpoint string
+	link *link
 	// watchers is by ID, less one, and nil where a watch has ended. IDs are not
 	// reused: etcd does not free a compacted watch's.
 	watchers  []*watcher
@@ -35,8 +35,9 @@ type watcher struct {
 	few      [3]sighting // holds heard if that is short, which saves each event a cache miss
 	revision int64       // through which it has been told
 	on       *watchStream
-	created  bool // progress from before this says nothing of it
-	orphan   bool // its replica has failed or a borrowed connection was closed, and it has heard no event since
+	stream   client.Stream // that one's, or with Config.Mirrors one of its own
+	created  bool          // progress from before this says nothing of it
+	orphan   bool          // its replica has failed or a borrowed connection was closed, and it has heard no event since
 }
 
 // resume takes the agent's watchers, one by one, from wherever they are to watching. A new
@@ -73,6 +74,9 @@ func (a *agent) listFor(w *watcher, then func()) {
 	if a.joined {
 		l.page = s.Page
 	}
+	if s.Mirrors {
+		l.page, l.keysOnly = 0, false
+	}
 	l.done = func(l *listing, err error) {
 		switch {
 		case err == nil:
@@ -98,13 +102,23 @@ func (a *agent) openWatches(endedOn string) bool {
 	if l == nil {
 		return false
 	}
-	stream := &watchStream{endpoint: l.endpoint}
-	a.watches = stream
-	stream.Stream = l.Open(pb.Watch_Watch_FullMethodName, &pb.WatchResponse{}, func(reply proto.Message, err error) {
+	a.watches = &watchStream{link: l}
+	if !s.Mirrors {
+		a.watches.Stream = a.listen(a.watches, 0)
+	}
+	return true
+}
+
+// listen opens a stream for all the watchers or, if only is not zero, for the one with that ID.
+func (a *agent) listen(stream *watchStream, only int64) client.Stream {
+	s, l := a.shard, stream.link
+	return l.Open(pb.Watch_Watch_FullMethodName, &pb.WatchResponse{}, func(message proto.Message, err error) {
 		switch {
 		case a.watches != stream:
 		case err == nil:
-			a.hear(stream, reply.(*pb.WatchResponse))
+			reply := message.(*pb.WatchResponse)
+			reply.WatchId = cmp.Or(only, reply.WatchId)
+			a.hear(stream, reply)
 		default:
 			s.checkIntake()
 			if a.watches, s.obstacle = nil, err; a.lostAt.IsZero() {
@@ -118,7 +132,6 @@ func (a *agent) openWatches(endedOn string) bool {
 			s.loop.After(clientBackoff, func() { a.resume(l.endpoint) })
 		}
 	})
-	return true
 }
 
 func (a *agent) create(w *watcher) {
@@ -129,7 +142,11 @@ func (a *agent) create(w *watcher) {
 	request := &pb.WatchCreateRequest{WatchId: int64(len(stream.watchers)), StartRevision: w.revision + 1, PrevKv: w.previous}
 	request.ProgressNotify = a.shard.AskProgress
 	request.Key, request.RangeEnd = a.shard.bounds(w.span)
-	stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
+	w.stream = stream.Stream
+	if a.shard.Mirrors {
+		w.stream, request.WatchId = a.listen(stream, request.WatchId), 1
+	}
+	w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
 }
 
 // hear drops what comes for a watch that has ended, as clientv3 does.

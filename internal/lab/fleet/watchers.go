@@ -28,6 +28,9 @@ func (s *shard) assignWatchers() {
 func (a *agent) follow(keys span) *watcher {
 	w := &watcher{span: keys}
 	a.watchers = append(a.watchers, w)
+	if s := a.shard; s.Mirrors {
+		s.mirrors = append(s.mirrors, mirror{a, w})
+	}
 	return w
 }
 
