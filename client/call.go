@@ -127,8 +127,7 @@ func (c *call) round(ctx context.Context, l *link) error {
 	first, endFirst := context.WithCancel(ctx)
 	defer endFirst()
 	successes := l.successes.Load()
-	var second hedge
-	second.done = make(chan struct{})
+	second := hedge{done: make(chan struct{}), replyType: c.reply.ProtoReflect().Type()}
 	timer := time.AfterFunc(delay, func() { c.hedge(ctx, l, &second, endFirst) })
 	err := c.send(first, endFirst, l, c.reply, true)
 	if timer.Stop() {
@@ -183,6 +182,7 @@ func (c *call) hedgeDelay(l *link) time.Duration {
 // A hedge is the second copy of a round. Its reply and error may be read once it is done.
 type hedge struct {
 	done      chan struct{}
+	replyType protoreflect.MessageType // taken beforehand, since the first copy may be filling the reply in
 	reply     proto.Message
 	err       error
 	sent      atomic.Bool
@@ -214,7 +214,7 @@ func (c *call) hedge(ctx context.Context, slow *link, h *hedge, endFirst context
 	}
 	defer l.release()
 	h.sent.Store(true)
-	h.reply = c.reply.ProtoReflect().New().Interface()
+	h.reply = h.replyType.New().Interface()
 	h.err = c.send(ctx, cancel, l, h.reply, false)
 	if conclusive(h.err) {
 		endFirst()
