@@ -101,7 +101,8 @@ func (r *Result) writeConditions(out io.Writer) {
 // writeClients says what was played in place of clients like etcd's.
 func (l Load) writeClients(out io.Writer) {
 	if l.isCopy() && l.RealOneIn > 0 {
-		fmt.Fprintf(out, "One client in %d is package client. The others are lean copies of it.\n", l.RealOneIn)
+		fmt.Fprintf(out, "Each worker's first client and one in %d after it are package client. "+
+			"The others are lean copies of it.\n", l.RealOneIn)
 	} else if l.isCopy() {
 		fmt.Fprintln(out, "All clients are lean copies of package client.")
 	}

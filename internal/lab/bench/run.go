@@ -366,6 +366,11 @@ func (r *run) startTraffic(ctx context.Context) error {
 	if r.Fault.Swaps() || r.Fault.stalls() || r.aimed() {
 		plan.Victim = r.victim.Endpoint
 	}
+	if r.Fault.hitsReplica() {
+		for _, victim := range r.victims() {
+			plan.Doomed = append(plan.Doomed, victim.Endpoint)
+		}
+	}
 	r.result.Start = r.start
 	if err := r.fleet.Start(ctx, plan); err != nil {
 		return err

@@ -70,6 +70,7 @@ func newLeanConn(loop *Loop) *leanConn {
 		inflow: inflow{window: initialWindow},
 	}
 	c.streams.twoWay, c.streams.calls = c.streams.few[:0:2], c.streams.few[2:2]
+	c.streams.ids = c.streams.fewIDs[:0]
 	c.decoder = hpack.NewDecoder(headerTableBytes, c.header.add)
 	return c
 }

@@ -86,6 +86,21 @@ func (r *roamer) Close() {
 	}
 }
 
+// PrepareToLeave is [Dialer.Prepare] for the dial that a lean copy of our client will make if those endpoints fail.
+// It does nothing for any other connection.
+func PrepareToLeave(conn Conn, doomed []string) {
+	r, ok := conn.(*roamer)
+	if !ok || r.current == nil || !slices.Contains(doomed, r.current.place.endpoint) {
+		return
+	}
+	for _, next := range r.candidates() {
+		r.dialer.Prepare(next.endpoint)
+		if !slices.Contains(doomed, next.endpoint) {
+			return
+		}
+	}
+}
+
 // ready returns any link but one, which may be nil. If there is none, it starts to dial and returns nil.
 func (r *roamer) ready(than *link) *link {
 	for r.current != nil && r.current.conn.Retired() { // the replica has sent the client away

@@ -6,9 +6,11 @@ import "slices"
 // IDs rise by two, so a call's ID gives its place.
 type streamTable struct {
 	twoWay  []*leanStream
+	ids     []uint32       // theirs, which saves a cache miss for each in a search
 	calls   []*leanStream  // nil where the ID is not an open call's
 	firstID uint32         // of calls
 	few     [4]*leanStream // holds both while they are short, which saves a cache miss
+	fewIDs  [8]uint32
 }
 
 func (t *streamTable) add(s *leanStream) {
@@ -19,9 +21,10 @@ func (t *streamTable) add(s *leanStream) {
 	case s.unary():
 		t.calls = append(t.calls, s)
 	case len(t.calls) > 0:
-		t.calls, t.twoWay = append(t.calls, nil), append(t.twoWay, s)
+		t.calls = append(t.calls, nil)
+		fallthrough
 	default:
-		t.twoWay = append(t.twoWay, s)
+		t.twoWay, t.ids = append(t.twoWay, s), append(t.ids, s.id)
 	}
 }
 
@@ -30,17 +33,16 @@ func (t *streamTable) find(id uint32) *leanStream {
 	if i := int(id-t.firstID) / 2; i < len(t.calls) && t.calls[i] != nil && t.calls[i].id == id {
 		return t.calls[i]
 	}
-	for _, s := range t.twoWay {
-		if s.id == id {
-			return s
-		}
+	if i := slices.Index(t.ids, id); i >= 0 {
+		return t.twoWay[i]
 	}
 	return nil
 }
 
 func (t *streamTable) remove(s *leanStream) {
 	if !s.unary() {
-		t.twoWay = slices.DeleteFunc(t.twoWay, func(other *leanStream) bool { return other == s })
+		i := slices.Index(t.ids, s.id)
+		t.twoWay, t.ids = slices.Delete(t.twoWay, i, i+1), slices.Delete(t.ids, i, i+1)
 		return
 	}
 	t.calls[(s.id-t.firstID)/2] = nil

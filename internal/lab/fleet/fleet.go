@@ -103,6 +103,7 @@ type Plan struct {
 	LapseAt time.Duration // from At
 	Profile string        // if not empty, the file for a CPU profile of the first worker
 	Victim  string        // the endpoint whose reads and events get series of their own
+	Doomed  []string      // the endpoints that will fail, so that the keys for the dials after that can be made beforehand
 	// Bystander adds a client in this process, which reads one key from each endpoint now and then.
 	Bystander bool
 }

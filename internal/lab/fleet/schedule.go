@@ -32,6 +32,7 @@ func (s *shard) start(plan Plan) {
 	share := float64(len(s.agents)) / float64(s.Connections)
 	s.waveAt = at.Add(firstWave)
 	s.prepareSurge()
+	s.prepareMoves()
 	s.addPoisson(at, share*plan.Reads, s.reader.sendRead)
 	s.addPoisson(at, share*(plan.Writes-plan.SmallWrites), s.sendWrite)
 	s.addPoisson(at, share*plan.SmallWrites, s.sendSmallWrite)

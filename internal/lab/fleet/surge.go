@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/lab/client"
 	"github.com/swapline/swapline/internal/lab/record"
 )
 
@@ -54,6 +55,15 @@ func (s *shard) prepareSurge() {
 	for _, i := range crowd {
 		a := s.agents[i]
 		s.loop.Defer(func() { a.dialer().Prepare(a.home) })
+	}
+}
+
+// prepareMoves does the same for the clients that will leave a failed replica by themselves.
+func (s *shard) prepareMoves() {
+	for _, a := range s.agents {
+		if l := a.link; l != nil && s.Roaming {
+			s.loop.Defer(func() { client.PrepareToLeave(l.Conn, s.plan.Doomed) })
+		}
 	}
 }
 

@@ -75,6 +75,9 @@ func (a *agent) certifiedDialer() client.Dialer {
 
 // isSample reports whether the agent has the real client, among lean copies of it. Each shard has its share of those.
 func (a *agent) isSample() bool {
-	s := a.shard
-	return s.RealOneIn > 0 && !a.observer && a.number/s.count%s.RealOneIn == 0
+	s, place := a.shard, a.number
+	if !a.observer {
+		place /= s.count
+	}
+	return s.RealOneIn > 0 && place%s.RealOneIn == 0
 }
