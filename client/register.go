@@ -331,6 +331,7 @@ func (f leaseFile) write(cluster uint64, lease clientv3.LeaseID, purpose uint32)
 
 func (f leaseFile) close() {
 	if f.LockedFile != nil {
+		unlock(f.File)
 		_ = f.Close() // all that it holds is synced
 	}
 }
