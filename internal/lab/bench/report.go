@@ -152,6 +152,9 @@ func writeStretch(out io.Writer, title string, s Stretch) {
 
 func (r *Result) writeTrouble(out io.Writer) {
 	fmt.Fprintf(out, "\nOver the whole run: %d reads refused and retried, %d watches cancelled by compaction\n", r.Record.Retries, r.Record.Rewatches)
+	if r.Record.Dials > 0 {
+		fmt.Fprintf(out, "  %s dials by the lean copies, their first ones included\n", Count(r.Record.Dials))
+	}
 	for _, text := range slices.Sorted(maps.Keys(r.Record.Errors)) {
 		fmt.Fprintf(out, "  %d x %s\n", r.Record.Errors[text], text)
 	}

@@ -32,8 +32,26 @@ type Dialer struct {
 	// source address has its own 28,000 ports.
 	Loopback net.IP
 	Pings    Pings
+	// OnExtra, if set, hears of each dial and each hedge that the lean copy makes.
+	OnExtra func(Extra)
 
-	fixedWindows bool
+	// forRoamer, if set, is given each connection as soon as it is begun.
+	forRoamer func(*leanConn)
+}
+
+// An Extra is work that a roamer adds to its caller's.
+type Extra int
+
+// The kinds of that.
+const (
+	ExtraDial Extra = iota
+	ExtraHedge
+)
+
+func (d Dialer) note(extra Extra) {
+	if d.OnExtra != nil {
+		d.OnExtra(extra)
+	}
 }
 
 func (d Dialer) idleProbe() time.Duration { return cmp.Or(d.IdleProbe, rules.DefaultIdleProbe) }
@@ -64,7 +82,9 @@ func (d Dialer) Dial(ctx context.Context, endpoint string, done func(Conn, error
 			return
 		}
 		conn := d.Loop.takeConn(secure)
-		conn.inflow.fixed = d.fixedWindows
+		if d.forRoamer != nil {
+			d.forRoamer(conn)
+		}
 		conn.begin(fd, origin{address.Scheme, address.Host, d.Target.Token}, func(err error) {
 			if d.Pings.After > 0 {
 				conn.pingWhenQuiet(d.Pings)

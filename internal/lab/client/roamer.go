@@ -50,7 +50,7 @@ type place struct {
 
 // dialRoamer calls done once some replica has answered, or else at the deadline.
 func (d Dialer) dialRoamer(ctx context.Context, done func(Conn, error)) {
-	d.Roaming, d.Pings, d.fixedWindows = false, Pings{}, true
+	d.Roaming, d.Pings = false, Pings{}
 	r := &roamer{dialer: d, loop: d.Loop, ctx: ctx}
 	r.hedges.Burst, r.retries.Burst = rules.MostHedges, rules.MostRetries
 	for _, i := range rand.Perm(len(d.Target.Endpoints)) {
@@ -243,6 +243,7 @@ func (r *roamer) replace(l *link, wanted func() bool) {
 type dialRace struct {
 	*roamer
 	waiting []*place
+	begun   []*leanConn
 	running int
 	stagger time.Duration
 	best    *link // it answers, but does not serve
@@ -302,8 +303,14 @@ func (d *dialRace) dialled(at *place, l *link, serving bool) {
 }
 
 func (d *dialRace) finish() {
-	if !d.over {
-		d.over = true
-		d.endRound(d.best)
+	if d.over {
+		return
 	}
+	d.over = true
+	for _, conn := range d.begun {
+		if d.best == nil || conn != d.best.conn {
+			conn.Close()
+		}
+	}
+	d.endRound(d.best)
 }

@@ -111,6 +111,7 @@ func (c *roamingCall) hedge(slow *attempt) {
 	c.keepDeadline()
 	c.takeWhile(func() bool { return !slow.ended }, slow.link, func(l *link) {
 		c.next, l.used = &attempt{link: l}, time.Now()
+		c.dialer.note(ExtraHedge)
 		c.send(c.next)
 	})
 }

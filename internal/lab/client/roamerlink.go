@@ -42,8 +42,14 @@ type link struct {
 }
 
 // dial calls done with a link whose replica has answered, or with nil.
-func (r *roamer) dial(at *place, done func(_ *link, serving bool)) {
-	r.dialer.Dial(r.ctx, at.endpoint, func(conn Conn, err error) {
+func (d *dialRace) dial(at *place, done func(_ *link, serving bool)) {
+	r, dialer := d.roamer, d.dialer
+	dialer.note(ExtraDial)
+	dialer.forRoamer = func(conn *leanConn) {
+		conn.inflow.fixed = true
+		d.begun = append(d.begun, conn)
+	}
+	dialer.Dial(r.ctx, at.endpoint, func(conn Conn, err error) {
 		if err != nil {
 			done(nil, false)
 			return

@@ -81,6 +81,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 		record: record.New(), scale: 1,
 	}
 	s.dialer.Roaming, s.dialer.WhenFree = config.Roaming, s.whenFree
+	s.dialer.OnExtra = s.noteExtra
 	s.reader.shard, s.scanner.shard = s, s
 	s.makeAgents()
 	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
@@ -123,6 +124,15 @@ func (s *shard) whenFree(run func()) {
 		s.record.Observe(record.Backlog, due, time.Now(), nil)
 		run()
 	})
+}
+
+func (s *shard) noteExtra(extra client.Extra) {
+	kind, now := record.Hedge, time.Now()
+	if extra == client.ExtraDial {
+		kind = record.Dial
+		s.record.Dials++
+	}
+	s.record.Observe(kind, now, now, nil)
 }
 
 // await waits for a count on the loop to reach zero, for as long as it keeps
