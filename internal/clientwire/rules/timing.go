@@ -26,7 +26,8 @@ const (
 
 const (
 	// DialStagger passes before a second endpoint is dialled beside the first. It doubles with each further one.
-	DialStagger = 150 * time.Millisecond
+	// All of a failed replica's clients dial at once, so a shorter one would multiply the handshakes that they wait for.
+	DialStagger = 400 * time.Millisecond
 	// DialLimit outlasts the queue of handshakes at a replica that a whole fleet has just come to.
 	DialLimit = 10 * time.Second
 	// LongestRedial is under the 4 s that leases get after an outage.
