@@ -2,8 +2,8 @@
 # Check changes with: swapline serve --config-file swapline.yaml --check
 name: default
 data-dir: /var/lib/swapline
-# A counter on the root disk exposes a data volume that was reverted. If the data is on that disk too, name
-# a directory on a device that is never reverted with the data, and add that to the unit's ReadWritePaths.
+# A counter on the root disk exposes a data volume that was rolled back. If the data is on that disk too, name
+# a directory on a device that is never rolled back with the data, and add that to the unit's ReadWritePaths.
 # counter-dir: /mnt/second/swapline
 listen-client-urls: http://localhost:2379
 initial-cluster: default=http://localhost:2380

@@ -45,9 +45,11 @@ func (c acceptCommand) Run(ctx context.Context) error {
 	}
 	switch {
 	case disk.ReadReplica && disk.Incomplete:
-		fmt.Printf("%s is a read replica's, and founds nothing. Its storage file is at revision %d.\n", c.DataDir, disk.Revision)
+		fmt.Printf("%s is a read replica's, and cannot bootstrap a cluster. Its storage file is at revision %d.\n",
+			c.DataDir, disk.Revision)
 	case disk.ReadReplica:
-		fmt.Printf("%s is a read replica's, and founds nothing. Its storage file now has all of its log, up to revision %d.\n", c.DataDir, disk.Revision)
+		fmt.Printf("%s is a read replica's, and cannot bootstrap a cluster. Its storage file now has all of its log, "+
+			"up to revision %d.\n", c.DataDir, disk.Revision)
 	case disk.Index == 0:
 		fmt.Printf("Accepted %s as empty: it will take the other members' data.\n", c.DataDir)
 	default:

@@ -27,7 +27,7 @@ type drainCommand struct {
 
 func (c *drainCommand) Help() string {
 	return `The replica hands over the lead, sends its clients and read replicas elsewhere, and takes no new ones until it is restarted.
-The command returns once it is safe to stop. It changes nothing while the other voters lack a fit majority.`
+The command returns once it is safe to stop. It changes nothing while the other voters lack a healthy majority.`
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {

@@ -23,7 +23,7 @@ type hostCommand struct {
 	Listen       string        `placeholder:"ADDRESS" help:"The address to listen on. The default is this host's entry in --hosts."`
 	Scheme       string        `default:"http" enum:"http,https" help:"For all URLs. With https, give the TLS flags after --."`
 	StoreID      state.StoreID `placeholder:"ID" help:"The first cluster's store ID, from --init. The others' count up from it."`
-	Init         bool          `help:"Prepare this host's part in founding the stores, print --store-id, and start nothing. Do it once on each host."`
+	Init         bool          `help:"Prepare this host for new stores, print --store-id and exit. Run once on each host."`
 	Print        bool          `help:"Print the whole layout, a JSON line for each replica, and start nothing."`
 	ServeFlags   []string      `arg:"" optional:"" help:"After --, flags for every replica's serve."`
 }

@@ -16,7 +16,7 @@ type initCommand struct {
 
 func (c initCommand) Help() string {
 	return `Run this once for a store, on one voter, as the user that runs it. It prints the store's ID. Start every
-replica with that as --store-id. They found the store together, and no empty disk can found it again.`
+replica with that as --store-id. They bootstrap the store together, and no empty disk can do that again.`
 }
 
 func (c initCommand) Run() error {

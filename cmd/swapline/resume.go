@@ -17,9 +17,9 @@ type resumeCommand struct {
 }
 
 func (c resumeCommand) Help() string {
-	return `After a reboot, nothing shows that a voter's volume was not reverted. So unless most voters have stayed up, the
-cluster waits for all. Start the absent ones if you can. Otherwise run this on any one voter that says that it waits.
-If no disk was reverted, nothing is lost. If one was, writes that only it and the absent voters had are gone.
+	return `After a reboot, nothing shows that a voter's volume was not rolled back. So unless most voters have stayed up,
+the cluster waits for all. Start the absent ones if you can. Otherwise run this on any one voter that says it waits.
+If no disk was rolled back, nothing is lost. If one was, writes that only it and the absent voters had are gone.
 
 If replicas have different histories, they all refuse clients. Run this on one voter of the history to keep.
 It says which others it gives up.`

@@ -102,7 +102,8 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Restored revision %d into %s. The cluster forms once every member has been started with `swapline serve`.\n", mark.Revision, dataDir)
 	if lead := time.Until(time.UnixMicro(mark.Revision)); !c.AheadOfClock && lead > 0 && lead.Microseconds() < int64(c.BumpRevision) {
-		fmt.Printf("The founders will wait %v for the clock to pass that revision. Without --bump-revision they start at once, and as safely.\n", lead.Round(time.Second))
+		fmt.Printf("The voters will wait %v for the clock to pass that revision. "+
+			"Without --bump-revision they start at once, and as safely.\n", lead.Round(time.Second))
 	}
 	c.explain()
 	c.explainConfirmed()

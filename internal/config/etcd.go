@@ -59,7 +59,9 @@ var etcdOnly = []etcdSetting{
 		switches: "discovery-insecure-transport discovery-insecure-skip-tls-verify", reason: "there is no discovery",
 	},
 
-	{names: "discovery discovery-srv discovery-token discovery-endpoints", needed: isOn, reason: "without it each replica would found a cluster of its own, so list the founders in --initial-cluster"},
+	{names: "discovery discovery-srv discovery-token discovery-endpoints", needed: isOn,
+		reason: "without it each replica would bootstrap a cluster of its own, " +
+			"so list the initial voters in --initial-cluster"},
 	{names: "proxy", needed: isOn, reason: "without it this would be a store of its own, so make it a read replica with --follow"},
 	{switches: "enable-v2", needed: isOn, reason: "keys of the v2 API are neither imported nor served, so move its clients to v3 first"},
 	{names: "enable-v2v3", needed: isOn, reason: "the v2 API is not served, so move its clients to v3 first"},

@@ -150,9 +150,10 @@ func (r *Replica) release(dir *datadir.Dir, cause error) error {
 	if !store.Doubted(cause) {
 		return cause
 	}
-	r.config.Logger.Error("this disk cannot be trusted: setting it aside and rejoining", "reason", cause, "keptAt", dir.Doubted())
+	r.config.Logger.Error("this disk cannot be trusted: quarantining it and rejoining",
+		"reason", cause, "keptAt", dir.Doubted())
 	if err := store.SetAside(dir, cause); err != nil {
-		return fmt.Errorf("set the disk aside (%s): %w", cause.Error(), err)
+		return fmt.Errorf("quarantine the disk (%s): %w", cause.Error(), err)
 	}
 	return ErrRejoin
 }

@@ -60,7 +60,7 @@ func (h *Housekeeper) CatchUp(ctx context.Context) {
 	}
 	if dir.Doubted().Exists() {
 		if err := dir.ReleaseDoubted(h.Replica.Store.History()); err != nil {
-			h.Replica.Logger.Warn("cannot dispose of the disk that was set aside", "error", err)
+			h.Replica.Logger.Warn("cannot dispose of the quarantined disk", "error", err)
 		}
 	}
 	if kept := dir.Kept(); len(kept) > 0 {

@@ -16,7 +16,7 @@ const shallow = 2
 var (
 	errQuiet  = errors.New("the upstream fell silent, and another had room")
 	errBetter = errors.New("found a better upstream")
-	errUnfit  = errors.New("the upstream is unfit, and another can pass requests on")
+	errUnfit  = errors.New("the upstream is unhealthy, and another can pass requests on")
 )
 
 // timely reports whether the upstream is current, and its entries get here promptly.

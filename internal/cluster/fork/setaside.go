@@ -56,7 +56,7 @@ func (e *Examiner) readSetAside(disk datadir.Disk) (former setAsideSide, ok bool
 	// On release 5, a disk that was kept had given way by that release's rules.
 	former.givenUp = id.GivenUp || id.Keep && id.Version < state.ChoicesSince
 	former.Standing = Standing{
-		Cluster: id.Cluster, Member: id.Member, Since: id.Since, Replica: e.Name + " (the disk that it has set aside)",
+		Cluster: id.Cluster, Member: id.Member, Since: id.Since, Replica: e.Name + " (its quarantined disk)",
 		URLs: urlsOf(e.URLs, id.Members), Marks: id.Marks, SetAside: true,
 	}
 	cluster, history, err := disk.History()

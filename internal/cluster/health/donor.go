@@ -9,7 +9,7 @@ import (
 )
 
 // ErrDonorUnfit ends a fetch that would do better elsewhere.
-var ErrDonorUnfit = errors.New("the donor is unfit, and has stopped sending")
+var ErrDonorUnfit = errors.New("the sender is unhealthy, and has stopped sending")
 
 // WatchDonor returns the context for a fetch. It ends with ErrDonorUnfit if the donor
 // has kept the receiver waiting for a while and unfit says so. A file that is coming

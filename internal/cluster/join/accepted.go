@@ -41,7 +41,8 @@ func (s situation) requireAllHeard(best NodeStatus, founders []NodeStatus) error
 	}
 	for _, f := range founders {
 		if f.Unheard > 0 {
-			return notYetf("%q has not heard from %d of the read replicas, such as %s, and they may have writes that every founder lacks. "+
+			return notYetf("%q has not heard from %d of the read replicas, such as %s, "+
+				"and they may have writes that every voter lacks. "+
 				"Start them, or accept again with --give-up NAME or --give-up-read-replicas, and without them in --wait-for%s", f.Name, f.Unheard, f.FirstUnheard, f.ambiguity())
 		}
 		for _, url := range f.Awaited {
@@ -100,17 +101,19 @@ func requireClaimsMet(best NodeStatus, claims []Claim) error {
 		case c.inheritedBy(best.Origin, best.history()):
 		case c.precedes(best.Origin, best.history()):
 			return notYetf("the cluster of %q was restored or accepted from cluster %x, and %s has later entries of that one, at %s: "+
-				"to keep only the founder's data, accept the founders again with --give-up %s, or --give-up-read-replicas; "+
+				"to keep only the voter's data, accept the voters again with --give-up %s, or --give-up-read-replicas; "+
 				"if the earlier cluster is the one that went on, %s", best.Name, c.Cluster, c.who(), c.reach(), c.URL, c.howToKeep())
 		case rank == rollcall.OtherCluster:
 			return notYetf("%s has the data of cluster %x at %s, and %q that of cluster %x at revision %d, as when one has missed a restore: "+
-				"to keep only the former, %s; to keep only the founder's, move its data directory away, %s",
+				"to keep only the former, %s; to keep only the voter's, move its data directory away, %s",
 				c.who(), c.Cluster, c.reach(), best.Name, best.Origin, best.Revision, c.howToKeep(), dropClaim)
 		case rank == rollcall.Parted:
 			return notYetf("%s is at %s, and a rollback has parted its history from that of %q at revision %d: "+
-				"to keep only the former, %s; to keep only the founder's, %s", c.who(), c.reach(), best.Name, best.Revision, c.howToKeep(), dropClaim)
+				"to keep only the former, %s; to keep only the voter's, %s",
+				c.who(), c.reach(), best.Name, best.Revision, c.howToKeep(), dropClaim)
 		case rank == rollcall.Unproven:
-			return notYetf("%s is at %s, and %q %s: accept the founders again with --give-up %s", c.who(), c.reach(), best.Name, compactedPast, c.URL)
+			return notYetf("%s is at %s, and %q %s: accept the voters again with --give-up %s",
+				c.who(), c.reach(), best.Name, compactedPast, c.URL)
 		case rank == rollcall.Covered:
 		case ahead == nil:
 			ahead = &c
@@ -126,7 +129,7 @@ func requireClaimsMet(best NodeStatus, claims []Claim) error {
 		ahead.who(), ahead.reach(), best.Name, best.Revision, ahead.howToKeep(), dropClaim)
 }
 
-const dropClaim = "stop it, and accept the founders again with --give-up NAME"
+const dropClaim = "stop it, and accept the voters again with --give-up NAME"
 
 // absentVoters returns the replicas of a promoted region that are no founders. They count as voters
 // whose disks were lost, so that of two promotions with different founders, only one can have a majority.

@@ -128,9 +128,9 @@ func (c Claim) reach() string {
 
 func (c Claim) howToKeep() string {
 	if c.Member != "" {
-		return "give it and every founder one --initial-cluster that lists them all"
+		return "give it and every initial voter one --initial-cluster that lists them all"
 	}
-	return "restore its storage file on every founder, once its disk was accepted too"
+	return "restore its storage file on every voter, once its disk was accepted too"
 }
 
 // claims keeps those that a founder has heard.

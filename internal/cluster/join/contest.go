@@ -103,7 +103,8 @@ func (s *sentry) contest(ctx context.Context, answers []answer) {
 			continue
 		}
 		s.contests.Do(func() {
-			s.logger.Error("another cluster was founded empty in place of this one, whose data this disk has. "+contestAdvice,
+			s.logger.Error("another cluster was bootstrapped empty in place of this one, whose data this disk has. "+
+				contestAdvice,
 				"other", hexID(a.Cluster), "at", a.url)
 		})
 		for _, url := range append(s.othersURLs(nil, a.Members), a.url) {
@@ -170,7 +171,8 @@ func (s *starter) HearContest(body []byte) error {
 	if got.Claim != nil {
 		s.claims.hearCall(cmp.Or(got.Claim.URL, got.Claim.Replica), *got.Claim)
 		if !s.claims.called.Swap(true) {
-			s.logger.Info("a replica that is no founder has called", "replica", got.Claim.Replica, "revision", got.Claim.Revision)
+			s.logger.Info("a replica that is not an initial voter has called",
+				"replica", got.Claim.Replica, "revision", got.Claim.Revision)
 		}
 		return nil
 	}

@@ -63,7 +63,7 @@ func decide(s situation) decision {
 	case s.invited != nil:
 		return waitFor(s.invited)
 	case s.listening:
-		return waitFor(notYetf("listening for a member of a cluster, before founding one"))
+		return waitFor(notYetf("listening for a member of a cluster, before bootstrapping one"))
 	case s.disk.Seed == nil && s.nobodyHasADisk():
 		return decision{step: stepStrand, why: ErrStranded}
 	}
@@ -73,7 +73,8 @@ func decide(s situation) decision {
 // vetSettings refuses settings under which a store could come to be founded twice.
 func (s situation) vetSettings() error {
 	if s.initialized() && s.stated == 0 {
-		return fmt.Errorf("this disk is to found the store %[1]v: give every replica --store-id %[1]v, so that an empty disk founds no other", s.storeID())
+		return fmt.Errorf("this disk is to bootstrap the store %[1]v: give every replica --store-id %[1]v, "+
+			"so that an empty disk bootstraps no other", s.storeID())
 	}
 	return s.requireNoMinority()
 }
@@ -83,7 +84,8 @@ func (s situation) vetSettings() error {
 func (s situation) resume() decision {
 	switch {
 	case s.disk.Contested && s.survivor != "":
-		return waitFor(notYetf("this cluster was founded empty, and %s has the data of an earlier one. %s", s.survivor, contestAdvice))
+		return waitFor(notYetf("this cluster was bootstrapped empty, and %s has the data of an earlier one. %s",
+			s.survivor, contestAdvice))
 	case s.disk.Contested && s.listening:
 		return waitFor(nil)
 	}
@@ -102,7 +104,8 @@ func (s situation) foreign(a answer) bool {
 // rejoin chooses among the clusters of these members.
 func (s situation) rejoin(members []answer) decision {
 	if s.recovering() && s.disk.Seed.Contents != (datadir.Contents{}) {
-		return waitFor(notYetf("this disk was restored or accepted, but %q still runs in cluster %x: to found a new cluster, "+
+		return waitFor(notYetf("this disk was restored or accepted, but %q still runs in cluster %x: "+
+			"to bootstrap a new cluster, "+
 			"stop it and do the same to its disk; to join that one, move this data directory away", members[0].Name, members[0].Cluster))
 	}
 	own, err := s.ownCluster(members)

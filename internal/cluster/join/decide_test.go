@@ -135,7 +135,8 @@ func TestWhatAStartDoes(t *testing.T) {
 		{"a member that could found alone", both(ourMember, lists("a")), nil, nil, stepRefuse, "second cluster"},
 		{"the same, with a store ID", both(ourMember, lists("a"), stated), nil, nil, stepRun, ""},
 		{"a contested member that still listens", both(ourMember, contested, listening), nil, nil, stepWait, ""},
-		{"a contested member that is called again", both(ourMember, contested, objected), nil, nil, stepWait, "founded empty"},
+		{"a contested member that is called again",
+			both(ourMember, contested, objected), nil, nil, stepWait, "bootstrapped empty"},
 		{"a contested member that is not", both(ourMember, contested), nil, nil, stepRun, ""},
 
 		{"new: all empty", empty, empty, empty, stepFound, ""},
@@ -154,9 +155,9 @@ func TestWhatAStartDoes(t *testing.T) {
 		{"new: another token's cluster answers", token("t"), nil, both(stranger, token("u")), stepWait, "do not describe"},
 		{"new: two clusters fit", empty, ourMember, stranger, stepWait, "fits both"},
 		{"new: one of them had its disk", doubted, ourMember, stranger, stepApply, ""},
-		{"existing: all empty", existing, existing, existing, stepWait, "may not found"},
+		{"existing: all empty", existing, existing, existing, stepWait, "may not bootstrap"},
 		{"every disk is in doubt", doubted, doubted, empty, stepStrand, "swapline accept"},
-		{"one voter may still have its disk", doubted, doubted, nil, stepWait, "may not found"},
+		{"one voter may still have its disk", doubted, doubted, nil, stepWait, "may not bootstrap"},
 
 		{"store ID: all empty", stated, stated, stated, stepWait, "swapline init"},
 		{"store ID: alone", both(stated, unlisted), nil, nil, stepWait, "swapline init"},
@@ -178,7 +179,8 @@ func TestWhatAStartDoes(t *testing.T) {
 		{"init: twice, with two IDs", initialized(ours), initialized(theirs), stated, stepWait, "lacks its --store-id"},
 		{"init: a peer is silent", initialized(ours), stated, nil, stepWait, "has not answered"},
 		{"init: again, beside its store", initialized(ours), stated, ourMember, stepApply, ""},
-		{"init: again, after meeting its store", both(initialized(ours), hasMet), stated, stated, stepWait, "does not found it again"},
+		{"init: again, after meeting its store", both(initialized(ours), hasMet), stated, stated, stepWait,
+			"does not bootstrap it again"},
 
 		{"restore", restored(ours, 9), restored(ours, 9), restored(ours, 9), stepFound, ""},
 		{"restore: two backups", restored(ours, 9), restored(ours, 9), restored(ours, 8), stepWait, "one backup"},

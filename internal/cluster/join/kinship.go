@@ -65,4 +65,4 @@ func (s NodeStatus) comparedWith(shorter NodeStatus) bool {
 }
 
 const compactedPast = "is compacted past that, and so cannot show that it has all of those writes. " +
-	"It does, unless voters were reverted with their memory. To go on"
+	"It does, unless voters were rolled back with their memory. To go on"

@@ -55,7 +55,8 @@ func (s situation) requireNoMinority() error {
 	founders := names(s.Founders)
 	switch restoredWith := names(s.founders()); {
 	case isMinority(restoredWith, asMembers(s.Founders)) && !s.Unlisted:
-		return fmt.Errorf("this disk was restored to found a cluster of %s, and the other voters of --initial-cluster could found a second beside it: "+
+		return fmt.Errorf("this disk was restored to bootstrap a cluster of %s, "+
+			"and the other voters of --initial-cluster could bootstrap a second beside it: "+
 			"restore again with all of %s, or start with the restore's --initial-cluster", strings.Join(restoredWith, " and "), strings.Join(founders, ", "))
 	case !s.joinsOnly() && isMinority(founders, asMembers(s.founders())):
 		return unsafeSettings(founders)
@@ -99,7 +100,7 @@ func renamed(members []state.Member, id uint64, name string) []state.Member {
 }
 
 func unsafeSettings(founders []string) error {
-	return fmt.Errorf("on empty disks, the settings of %s would found a second cluster beside the other voters: "+
+	return fmt.Errorf("on empty disks, the settings of %s would bootstrap a second cluster beside the other voters: "+
 		"start with --initial-cluster-state existing there, or with every voter in --initial-cluster", strings.Join(founders, " and "))
 }
 

@@ -38,7 +38,8 @@ func (r raise) firstRevision(now time.Time) (int64, error) {
 		since := max(saved, time.Date(firstYear, time.January, 1, 0, 0, 0, 0, time.UTC).UnixMicro())
 		return max(clock, r.kept+(clock-since)/2), nil
 	case r.kept > clock:
-		return 0, notYetf("--bump-revision has put the revision ahead of the clock, where a later restore would repeat it, so the founding waits for %v: "+
+		return 0, notYetf("--bump-revision has put the revision ahead of the clock, "+
+			"where a later restore would repeat it, so the new cluster waits for %v: "+
 			"to start now, restore again without that flag, which still starts above every earlier revision", time.UnixMicro(r.kept).Sub(now).Round(time.Second))
 	}
 	return clock, nil
@@ -63,7 +64,8 @@ func middleClock(founders []NodeStatus) time.Time {
 func requireNoClockBehind(founders []NodeStatus, at time.Time) error {
 	for _, s := range founders {
 		if lag := at.Sub(s.Clock); s.Clock.Year() >= firstYear && lag > clockTolerance {
-			return notYetf("the clock of %q is %v behind other founders', and the first revision comes from the time: correct whichever is wrong", s.Name, lag.Round(time.Second))
+			return notYetf("the clock of %q is %v behind other voters', and the first revision comes from the time: "+
+				"correct whichever is wrong", s.Name, lag.Round(time.Second))
 		}
 	}
 	return nil
@@ -73,7 +75,9 @@ func requireNoClockBehind(founders []NodeStatus, at time.Time) error {
 func requireNoClockAhead(founders []NodeStatus, at time.Time) error {
 	for _, s := range founders {
 		if lead := s.Clock.Sub(at); lead > clockTolerance && s.Clock.Year() >= firstYear {
-			return notYetf("the clock of %q is %v ahead of other founders', and the first revision comes from the time: correct whichever is wrong", s.Name, lead.Round(time.Second))
+			return notYetf("the clock of %q is %v ahead of other voters', "+
+				"and the first revision comes from the time: correct whichever is wrong",
+				s.Name, lead.Round(time.Second))
 		}
 	}
 	return nil

@@ -227,7 +227,8 @@ func (s *starter) remember(now situation, members []state.Member) error {
 // stays blank: it cannot be elected, and its first leader sends it a file.
 func (s *starter) becomeFounder(cluster uint64, founding *datadir.Founding) error {
 	s.chosen.Store(true)
-	s.logger.Info("founding a cluster", "cluster", hexID(cluster), "store", founding.Store, "member", hexID(s.store.Identity().Member), "members", len(founding.Members))
+	s.logger.Info("bootstrapping a cluster", "cluster", hexID(cluster), "store", founding.Store,
+		"member", hexID(s.store.Identity().Member), "members", len(founding.Members))
 	return s.store.UpdateIdentity(func(id *datadir.Identity) {
 		var contents datadir.Contents
 		if id.Seed != nil {
@@ -247,7 +248,7 @@ func (s *starter) finish(ctx context.Context, id datadir.Identity) error {
 	}
 	if id.Genesis {
 		if err := s.writeGenesis(ctx, id.Cluster, id.Founding); err != nil {
-			return fmt.Errorf("write the founding: %w", err)
+			return fmt.Errorf("record the bootstrap: %w", err)
 		}
 	}
 	return s.store.UpdateIdentity(func(next *datadir.Identity) {

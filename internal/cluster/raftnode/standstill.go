@@ -147,7 +147,7 @@ func (s *standstill) attend(ctx context.Context) {
 }
 
 const goingOn = "going on without the absent voters: " +
-	"if a running voter's disk was reverted, acknowledged writes may be lost"
+	"if a running voter's disk was rolled back, acknowledged writes may be lost"
 
 // waive gives a waiver for the voters that are absent now.
 func (s *standstill) waive(given waiver) {
@@ -220,9 +220,9 @@ func (s *standstill) explain(voters map[proof.Voice][]state.Member) error {
 		return names
 	}
 	reason := fmt.Errorf("waits for the voters %q, "+
-		"since nothing proves that the disks of %q were not reverted while they were down. "+
+		"since nothing proves that the disks of %q were not rolled back while they were down. "+
 		"Start the absent voters on their own disks: an empty disk does not count. "+
-		"Or, if no running voter's disk was reverted, run `swapline resume --data-dir DIR` on the machine of %q",
+		"Or, if no running voter's disk was rolled back, run `swapline resume --data-dir DIR` on the machine of %q",
 		names(proof.Absent), names(proof.Unproven), s.node.Name)
 	var stuck []string
 	heard := s.heard()

@@ -138,7 +138,7 @@ func TestAcceptedMemberThatNobodyListsCallsTheFounders(t *testing.T) {
 	s.SetLinks(voters, voters, cluster.Link{Cut: cluster.Reset}) // so that no race decides
 	s.runWith(foundersFlag(append(voters, added)...), added)
 	s.runWith(foundersFlag(voters...), voters...)
-	s.awaitLogNotService(voters[2], "a replica that is no founder has called")
+	s.awaitLogNotService(voters[2], "a replica that is not an initial voter has called")
 	s.Heal()
 	s.awaitLogNotService(voters[2], "one --initial-cluster that lists them all")
 

@@ -35,7 +35,7 @@ func TestAcceptKeepsTheWritesOfADiskThatGaveWayToItsCopy(t *testing.T) {
 	s.awaitLog(third, "swapline resume --data-dir")
 	s.Heal()
 	s.eventually("one of the two gives way", func() error {
-		return hasLine(original.Log()+mistaken.Log(), "setting it aside")
+		return hasLine(original.Log()+mistaken.Log(), "quarantining it")
 	})
 
 	for _, n := range s.Voters() {

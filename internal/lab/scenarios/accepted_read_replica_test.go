@@ -35,7 +35,7 @@ func (s *stage) awaitClaim(voters []*node, reader *node) {
 	s.SetLinks(voters, voters, cluster.Link{Cut: cluster.Reset})
 	s.run(reader)
 	s.run(voters...)
-	s.awaitLogNotService(voters[0], "a replica that is no founder has called")
+	s.awaitLogNotService(voters[0], "a replica that is not an initial voter has called")
 	s.Heal()
 }
 
@@ -166,7 +166,7 @@ func TestAcceptedReadReplicaCallsFoundersWhoAllHaveData(t *testing.T) {
 		s.awaitLogNotService(n, "not in a cluster yet")
 	}
 	s.run(reader)
-	s.awaitLogNotService(voters[0], "a replica that is no founder has called")
+	s.awaitLogNotService(voters[0], "a replica that is not an initial voter has called")
 	s.Heal()
 	s.put(voters[0], "founded", "yes")
 	s.expect("founded", "yes", reader)

@@ -39,7 +39,7 @@ func TestUnlistedReadReplicaThatWasNeverStoppedCallsTheFounders(t *testing.T) {
 	s.acceptEach(voters)
 	s.SetLinks(voters, voters, cluster.Link{Cut: cluster.Reset}) // so that no race decides
 	s.run(voters...)
-	s.awaitLogNotService(voters[0], "a replica that is no founder has called")
+	s.awaitLogNotService(voters[0], "a replica that is not an initial voter has called")
 	s.Heal()
 	s.awaitLogNotService(voters[0], `the read replica \"`+reader.Name)
 }

@@ -152,7 +152,7 @@ func (s *stage) disputedOrReplaced(n *node) {
 	s.t.Helper()
 	s.eventually(n.Name+" is in dispute or has a new file", func() error {
 		got, err := s.tryGet(n, "key", true)
-		replaced := hasLine(n.LatestLog(), "setting it aside") == nil
+		replaced := hasLine(n.LatestLog(), "quarantining it") == nil
 		switch {
 		case err == nil && (got != "right" || !replaced):
 			s.t.Fatalf("%s answered a read with %q, though nothing says that its state is right", n.Name, got)

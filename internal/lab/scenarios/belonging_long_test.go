@@ -41,11 +41,11 @@ func TestDecidingFounderThatIsWipedAtOnceFoundsNoSecondCluster(t *testing.T) {
 	}
 	s.run(decider)
 	for _, n := range s.Others(decider) {
-		s.awaitLog(n, "founding a cluster")
+		s.awaitLog(n, "bootstrapping a cluster")
 	}
 	s.must(errors.Join(decider.Wipe(), os.Remove(decider.LogPath), decider.Start()))
 	s.eventually("the wiped founder waits", func() error {
-		if strings.Contains(decider.Log(), "founding a cluster") {
+		if strings.Contains(decider.Log(), "bootstrapping a cluster") {
 			t.Fatal("it founded a second cluster")
 		}
 		return logged(decider, "has been in a cluster")

@@ -156,7 +156,7 @@ func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
 	s.put(founders[0], "between", "yes") // nothing can tell this from a first start
 
 	s.run(survivor)
-	s.awaitLog(survivor, "was founded empty in place of")
+	s.awaitLog(survivor, "was bootstrapped empty in place of")
 	for _, n := range founders {
 		s.awaitLog(n, "refusing clients")
 	}

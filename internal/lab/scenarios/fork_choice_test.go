@@ -34,7 +34,7 @@ func TestUndoneRevertCostsOnlyTheFalseHistoryItsDisks(t *testing.T) {
 	s.acceptLoss(sound[0])
 	s.expect("later", "yes", append(sound, first)...)
 	for _, n := range added {
-		s.awaitLog(n, "setting it aside")
+		s.awaitLog(n, "quarantining it")
 	}
 	s.serveNothing(added...)
 	if s.whole(first) != id {
@@ -60,7 +60,7 @@ func TestRevertedVoterThatWasRemovedAndGivenMembersGivesWay(t *testing.T) {
 	s.allStop(s.Nodes()...)
 	s.resume(s.Node(1))
 	for _, n := range stopping {
-		s.awaitLog(n, "setting it aside")
+		s.awaitLog(n, "quarantining it")
 	}
 	s.serveNothing(stopping...)
 	s.allServe(s.Node(1), s.Node(2))

@@ -118,7 +118,7 @@ func TestHostsFoundTheirStoreOnlyByInit(t *testing.T) {
 	for i := range hosts {
 		store = append(store, startHostIn(t, t.TempDir(), hosts, i, id))
 	}
-	store[0].awaitLog(t, "an empty disk does not found it again")
+	store[0].awaitLog(t, "an empty disk does not bootstrap it again")
 	store[0].stop()
 	store[0] = startHostIn(t, dir, hosts, 0, id)
 	for _, h := range store {

@@ -48,7 +48,7 @@ func TestVotersThatAreShownLostWritesRefuseClientsUntilOneIsResumed(t *testing.T
 	voters[1].Kill()
 	s.run(voters[1])
 	s.serveNothing(voters...)
-	if strings.Contains(reader.Log(), "setting it aside") {
+	if strings.Contains(reader.Log(), "quarantining it") {
 		t.Error("the reader gave up its history before an operator chose")
 	}
 

@@ -59,7 +59,7 @@ func TestRevertThatNoReachablePeerSawLosesNoWrite(t *testing.T) {
 	s.serveNothing(trio...)
 	for _, n := range trio {
 		s.awaitLog(n, "swapline resume --data-dir")
-		s.awaitPage(n, "/readyz", fmt.Sprintf("the disks of [%q] were not reverted", trio[0].Name))
+		s.awaitPage(n, "/readyz", fmt.Sprintf("the disks of [%q] were not rolled back", trio[0].Name))
 		s.awaitPage(n, "/status", "swapline resume --data-dir")
 	}
 	s.run(witnesses[1])

@@ -276,7 +276,7 @@ func TestPlannedSwitchAndBackKeepWritesLeasesWatchesAndTokens(t *testing.T) {
 			}
 			return err
 		})
-		if strings.Contains(n.Log(), "setting it aside") {
+		if strings.Contains(n.Log(), "quarantining it") {
 			t.Errorf("%s gave up its disk", n.Name)
 		}
 	}

@@ -22,9 +22,9 @@ func TestMostFoundersClocksAheadStartNoClusterInTheFuture(t *testing.T) {
 	end := s.trouble(decider, "clock")
 	endOther := s.trouble(s.Node(1), "clock")
 	s.run(s.Nodes()...)
-	s.awaitLog(decider, "behind other founders'")
+	s.awaitLog(decider, "behind other voters'")
 	end()
-	s.awaitLogNotService(decider, "ahead of other founders'")
+	s.awaitLogNotService(decider, "ahead of other voters'")
 	endOther()
 	if revision, now := s.put(decider, "fence", "taken"), time.Now().UnixMicro(); revision > now {
 		t.Errorf("a write got revision %d at %d", revision, now)
@@ -49,7 +49,7 @@ func TestOneFoundersWrongClockRepeatsNoRevision(t *testing.T) {
 	}
 	end := s.trouble(decider, "clock")
 	restore()
-	s.awaitLogNotService(decider, "ahead of other founders'")
+	s.awaitLogNotService(decider, "ahead of other voters'")
 	end()
 	seen := s.put(decider, "fence", "taken")
 	restore()

@@ -37,7 +37,7 @@ func (s *stage) expectStopBy(rival *node, voters ...*node) {
 	s.run(rival)
 	for _, n := range voters {
 		s.eventually(n.Name+" stops", func() error {
-			if strings.Contains(rival.LatestLog(), "setting it aside") {
+			if strings.Contains(rival.LatestLog(), "quarantining it") {
 				s.t.Fatal("the replica gave up its writes, and the voters serve without them")
 			}
 			if id, err := datadir.LiveIn(n.DataDir).Identity(); err != nil || len(id.Marks) == 0 {

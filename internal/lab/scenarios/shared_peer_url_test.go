@@ -56,7 +56,7 @@ func TestAReadReplicaHidesNoOtherThatAdvertisesItsURL(t *testing.T) {
 	s.SetLinks(voters, voters, cluster.Link{Cut: cluster.Reset})
 	s.run(ahead)
 	s.run(voters...)
-	s.awaitLogNotService(voters[0], "a replica that is no founder has called")
+	s.awaitLogNotService(voters[0], "a replica that is not an initial voter has called")
 	ahead.Kill() // so that the other's calls are the last
 	s.runWith("--initial-advertise-peer-urls="+ahead.PeerURL, behind)
 	time.Sleep(5 * time.Second) // for those calls

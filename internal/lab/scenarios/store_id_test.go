@@ -71,7 +71,7 @@ func TestStoreIsFoundedOnceAndKeepsItsID(t *testing.T) {
 	reader.Kill()
 	s.wipe(voters...)
 	s.run(voters...)
-	s.awaitLogNotService(voters[0], "an empty disk does not found it again")
+	s.awaitLogNotService(voters[0], "an empty disk does not bootstrap it again")
 	s.serveNothing(voters...)
 
 	s.KillAll()
@@ -110,7 +110,7 @@ func TestVolumeThatIsRevertedToJustAfterInitFoundsNoSecondStore(t *testing.T) {
 	s.must(os.RemoveAll(n.DataDir))
 	s.must(os.CopyFS(n.DataDir, os.DirFS(picture)))
 	s.runWith(flag, n)
-	s.awaitLogNotService(n, "an empty disk does not found it again")
+	s.awaitLogNotService(n, "an empty disk does not bootstrap it again")
 
 	s.wipe(n) // a new order is obeyed
 	s.operate(n, "init", flag)

@@ -42,7 +42,7 @@ var ErrNeedsSnapshot = errors.New("the copy needs a snapshot")
 var (
 	errCompacted  = fmt.Errorf("%w: etcd has compacted changes that it lacks", ErrNeedsSnapshot)
 	errStalled    = errors.New("a member of etcd has stopped sending")
-	errFellBehind = errors.New("the watcher of the present has fallen behind")
+	errFellBehind = errors.New("the watcher of current changes has fallen behind")
 )
 
 // SizeOf returns about how much memory changes take.

@@ -23,7 +23,7 @@ const (
 	spareBytes = 2 * fullBytes
 )
 
-var errInDoubt = errors.New("the replica's file is in doubt")
+var errInDoubt = errors.New("the replica's file is suspect")
 
 // A baseKeeper writes bases, and prunes the archive.
 type baseKeeper struct {

@@ -42,7 +42,7 @@ func Choose(ctx context.Context, dir string, shown []Mark) error {
 		id, err := LiveIn(dir).Identity()
 		switch {
 		case errors.Is(err, fs.ErrNotExist), err == nil && id.Cluster == 0:
-			return errors.New("the replica has set its disk aside, since another history was chosen first")
+			return errors.New("the replica has quarantined its disk, since another history was chosen first")
 		case err != nil || len(id.Marks) == 0:
 			return err
 		case !slices.ContainsFunc(id.Marks, wasShown) && slices.ContainsFunc(id.Marks, isForeign):

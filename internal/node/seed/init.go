@@ -19,7 +19,7 @@ func Init(path string, store state.StoreID) error {
 		return err
 	}
 	if old, _ := dir.Live().Identity(); old.Seed != nil && old.Seed.Init { // there is usually none
-		return fmt.Errorf("%s is already prepared to found the store %v", path, old.Seed.Store)
+		return fmt.Errorf("%s is already prepared to bootstrap the store %v", path, old.Seed.Store)
 	}
 	if !dir.Unused() {
 		return fmt.Errorf("%s has belonged to a store, or has met one: to create a new store, give an empty --data-dir", path)

@@ -68,7 +68,7 @@ func (c candidate) requireCovers(other candidate, dir *datadir.Dir) error {
 		return nil
 	case rollcall.Unproven:
 		return fmt.Errorf("%v is compacted past %v, and so cannot show that it has all of that disk's writes. "+
-			"It does, unless voters were reverted with their memory: "+
+			"It does, unless voters were rolled back with their memory: "+
 			"move the one that you do not want out of %s, and accept again", c, other, dir.Path())
 	}
 	return fmt.Errorf("%v and %v may each have writes that the other lacks: "+

@@ -112,7 +112,8 @@ func AcceptPledged(ctx context.Context, dir *datadir.Dir, logger *slog.Logger) e
 	if id.Pledge == nil {
 		return nil
 	}
-	logger.Warn("this region is being promoted by force: checking the disk, to found a cluster from it", "founders", slices.Sorted(maps.Keys(id.Pledge)))
+	logger.Warn("this region is being promoted by force: checking the disk, to bootstrap a cluster from it",
+		"founders", slices.Sorted(maps.Keys(id.Pledge)))
 	if aside, former := outdone(dir, id); aside != "" {
 		former.Pledge, former.Regions = id.Pledge, id.Regions.Keeping(Committed(former))
 		if err := aside.SaveIdentity(former); err != nil {

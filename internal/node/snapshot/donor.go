@@ -102,7 +102,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 		return s.refuse(err)
 	}
 	if !d.loans.interrupt(s.asked.Resume.Ticket, d.patience.beat()) {
-		return s.refuse(errors.New("the donor is still waiting for its disk"))
+		return s.refuse(errors.New("the sender is still waiting for its disk"))
 	}
 	select {
 	case d.slots <- struct{}{}:
@@ -116,7 +116,7 @@ func (d *Donor) Serve(ctx context.Context, conn net.Conn) (err error) {
 func decodeRequest(f frame) (request, error) {
 	asked, err := decode[request](f, requestFrame)
 	if err == nil && asked.Version != protocolVersion {
-		err = fmt.Errorf("the receiver speaks snapshot protocol %d, and the donor %d", asked.Version, protocolVersion)
+		err = fmt.Errorf("the receiver speaks snapshot protocol %d, and the sender %d", asked.Version, protocolVersion)
 	}
 	return asked, err
 }
@@ -188,7 +188,7 @@ func (s *sender) borrow(ctx context.Context) (l *loan, from int64, err error) {
 	image.ForTransfer()
 	if index := image.Mark().Index; index < least {
 		image.Release()
-		return nil, 0, fmt.Errorf("the donor's file is at index %d, before %d", index, least)
+		return nil, 0, fmt.Errorf("the sender's file is at index %d, before %d", index, least)
 	}
 	return s.loans.open(image, s), 0, nil
 }

@@ -339,7 +339,7 @@ func (t *transfer) next() (frame, error) {
 			return f, nil
 		}
 		if waits > t.patience.waits {
-			return f, fmt.Errorf("%w: the donor is alive but sends nothing", ErrStalled)
+			return f, fmt.Errorf("%w: the sender is alive but sends nothing", ErrStalled)
 		}
 		t.from.newWindow()
 		t.update(func(p *Progress) { p.Phase = PhaseWaiting })

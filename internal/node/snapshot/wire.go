@@ -18,9 +18,9 @@ var (
 	// says nothing about the receiver's own disk.
 	ErrCorrupt = errors.New("the snapshot stream is corrupt")
 	// ErrRefused means that the donor could not or would not send its file.
-	ErrRefused = errors.New("the donor refused")
+	ErrRefused = errors.New("the sender refused")
 	// ErrBusy is the refusal of a donor that is sending to enough replicas.
-	ErrBusy = errors.New("the donor is busy with other snapshots")
+	ErrBusy = errors.New("the sender is busy with other snapshots")
 )
 
 // A kind says what a frame's body is.

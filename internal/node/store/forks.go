@@ -131,7 +131,7 @@ func (s *Store) LastCommittedChoice(committed uint64) state.Choice {
 func (s *Store) ReportFork(other string) {
 	s.forks.seen.Store(true)
 	s.forks.reminders.Do(func() {
-		s.logger.Warn("another replica has a history that an operator has given up, so it is to set its disk aside",
+		s.logger.Warn("another replica has a history that an operator has given up, so it is to quarantine its disk",
 			"other", other)
 	})
 }

@@ -37,7 +37,7 @@ type Want struct {
 }
 
 var (
-	errHugeRevision = errors.New("a revision is too large to lend")
+	errHugeRevision = errors.New("a revision is too large to send to a peer")
 	errNotLending   = errors.New("this replica is behind too")
 )
 

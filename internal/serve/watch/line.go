@@ -16,7 +16,7 @@ type Line interface {
 }
 
 var (
-	errStopped   = errors.New("the borrower wanted no more")
+	errStopped   = errors.New("the peer wanted no more")
 	errBadRuling = errors.New("the peer's ruling does not match the request")
 )
 

@@ -176,7 +176,7 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 		t.turn++
 	}
 	if err != nil {
-		t.hub.opts.Logger.Debug("cannot borrow events from a peer", "error", err)
+		t.hub.opts.Logger.Debug("cannot fetch events from a peer", "error", err)
 		return loan, false
 	}
 	if loan.news || loan.head > t.head {

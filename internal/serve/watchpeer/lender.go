@@ -39,7 +39,7 @@ func (l *Lender) ServeLine(ctx context.Context, conn *peer.Conn) {
 		}()
 		err = l.Events.Lend(line, request)
 		if done(); err != nil {
-			l.Logger.Debug("stopped lending events to a peer", "error", err)
+			l.Logger.Debug("stopped sending events to a peer", "error", err)
 			return
 		}
 	}

@@ -103,5 +103,5 @@ func (g *generation) cleanWithinRoom() (btree.Cleaning, error) {
 		return engine.CleanInPlace()
 	}
 	engine.StopCleaning()
-	return btree.Cleaning{}, fmt.Errorf("clean the state file: %w", syscall.ENOSPC)
+	return btree.Cleaning{}, fmt.Errorf("clean the storage file: %w", syscall.ENOSPC)
 }

@@ -60,7 +60,7 @@ func (c *Conversion) commit() error {
 // convert returns a new, synced file under a temporary name, which holds what a file of format 2 does.
 func (h *Handle) convert(ctx context.Context, old *format2.File) (*base, error) {
 	began := time.Now()
-	h.opts.Logger.Info("converting a state file",
+	h.opts.Logger.Info("converting a storage file",
 		"from_format", format2.Format, "to_format", btree.OldestFormat, "bytes", old.Size())
 	if err := old.Verify(ctx); err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (h *Handle) convert(ctx context.Context, old *format2.File) (*base, error) 
 		h.drop(c.base)
 		return nil, fmt.Errorf("convert it from format %d, which needs room for a second file of up to %d MiB: %w", format2.Format, old.Size()>>20, err)
 	}
-	h.opts.Logger.Info("converted the state file", "bytes", c.base.usage.File, "duration", time.Since(began))
+	h.opts.Logger.Info("converted the storage file", "bytes", c.base.usage.File, "duration", time.Since(began))
 	return c.base, nil
 }
 

@@ -135,7 +135,8 @@ func (g *generation) recordDefragmentation(d *defragmentation) {
 	event := Event{Kind: Defragmented, Index: g.base.mark.Index, Bytes: g.base.usage.File, Build: time.Since(d.began)}
 	h.history.add(event)
 	h.metrics.defragSeconds.Observe(event.Build.Seconds())
-	h.opts.Logger.Info("defragmented the state file", "index", event.Index, "bytes", event.Bytes, "bytes_before", d.before, "duration", event.Build)
+	h.opts.Logger.Info("defragmented the storage file", "index", event.Index, "bytes", event.Bytes,
+		"bytes_before", d.before, "duration", event.Build)
 }
 
 // takeQueuedDefrag returns the queued defragmentation, if any, unless it waits

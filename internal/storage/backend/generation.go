@@ -105,7 +105,7 @@ func (g *generation) run() {
 	if h.view.Load().generation != g {
 		h.retire(g.file, last.mark.Index, last.usage.File)
 	} else if err := h.closeFile(g.file); err != nil {
-		h.opts.Logger.Warn("could not close the state file", "error", err)
+		h.opts.Logger.Warn("could not close the storage file", "error", err)
 	}
 }
 

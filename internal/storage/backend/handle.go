@@ -231,7 +231,7 @@ func (h *Handle) stop(err error) bool {
 // fail ends all flushes, checkpoints and swaps. Views stay readable.
 func (h *Handle) fail(err error) {
 	if h.stop(err) {
-		h.opts.Logger.Error("the state file failed", "error", err)
+		h.opts.Logger.Error("the storage file failed", "error", err)
 		h.opts.Fail(err)
 	}
 }

@@ -34,7 +34,7 @@ func (g *generation) scrub() {
 		}
 		if ended && warming.Swap(false) {
 			size, _ := h.Size()
-			h.opts.Logger.Info("checked the state file", "bytes", size, "duration", time.Since(began))
+			h.opts.Logger.Info("checked the storage file", "bytes", size, "duration", time.Since(began))
 		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // ErrDiffers means that a file does not hold the records of an outline.
-var ErrDiffers = errors.New("this file's records differ from the donor's")
+var ErrDiffers = errors.New("this file's records differ from the sender's")
 
 // LastRecord returns the highest ID that a record of the file has ever had.
 func (s *Snapshot) LastRecord() ID { return s.lastRecord }

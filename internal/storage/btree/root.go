@@ -21,7 +21,7 @@ const (
 
 // ErrOtherFormat means that neither root has this engine's magic number. The
 // file is some other kind, or is badly damaged.
-var ErrOtherFormat = fmt.Errorf("%w: no root is intact, or this is not a Swapline state file", vfs.ErrDamaged)
+var ErrOtherFormat = fmt.Errorf("%w: no root is intact, or this is not a Swapline storage file", vfs.ErrDamaged)
 
 // The file starts with two copies of the root, a block each.
 const (
@@ -79,7 +79,7 @@ func readRoot(device io.ReaderAt) (newest root, place int, err error) {
 		case checksum(raw[:rootSize-checksumSize]) != order.Uint32(raw[rootSize-checksumSize:]):
 			err = damaged("no root is intact")
 		case r.Version < OldestFormat || r.Version > NewestFormat:
-			return root{}, 0, fmt.Errorf("%w: the state file has format %d, and this build reads formats up to %d",
+			return root{}, 0, fmt.Errorf("%w: the storage file has format %d, and this build reads formats up to %d",
 				vfs.ErrVersion, r.Version, NewestFormat)
 		case place < 0 || r.Commit > newest.Commit:
 			newest, place = r, i

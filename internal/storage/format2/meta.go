@@ -64,7 +64,7 @@ func readMeta(file io.ReaderAt) (newest meta, err error) {
 		}
 	}
 	if !newest.valid() || newest.Pages <= firstDataPage {
-		return meta{}, damaged("no root is intact, or this is not a Swapline state file").error
+		return meta{}, damaged("no root is intact, or this is not a Swapline storage file").error
 	}
 	return newest, readAt(file, make([]byte, 1), newest.size()-1)
 }

@@ -47,7 +47,7 @@ func catchDamage(err *error, panicOnFault bool) {
 	case damage:
 		*err = cause.error
 	case interface{ Addr() uintptr }:
-		*err = errors.New("the disk failed a read of the state file")
+		*err = errors.New("the disk failed a read of the storage file")
 	default:
 		panic(cause)
 	}

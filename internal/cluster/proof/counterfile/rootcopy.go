@@ -65,7 +65,7 @@ func (r *rootCopy) run(ctx context.Context, logger *slog.Logger) {
 		}
 		err := r.saveAll()
 		if err != nil && !failing {
-			logger.Warn("cannot keep the lasting counter, so a revert may go unnoticed after a reboot", "error", err)
+			logger.Warn("cannot keep the lasting counter, so a rollback may go unnoticed after a reboot", "error", err)
 		}
 		failing = err != nil
 	}
