@@ -6,16 +6,8 @@
 //
 // A handler that had to remember each check would sooner or later forget one, and let a stranger in. So handlers
 // do not check. Each method has a row in methods.go, door.go applies it, and a method with no row stops the start.
-// A new call needs a handler, its registration in server.register, and a row. The row says, in the terms of row.go:
-//
-//  1. Who may call it. Rights to keys and leases are judged by the state machine, never here.
-//  2. Which rate limit it counts against.
-//  3. Whether it needs the replica's data, and so is refused while that cannot be served.
-//  4. Whether clients send it again after a refusal.
-//  5. Under which topic its changes are logged.
-//
-// A handler should read through [query] and write through [write]. Those bound the request, charge the reply to the
-// memory budget and sign its header. The tests in walk_test.go call every method, and find a row that is too lax.
+// The row says who may call the method, which rate limit counts it, whether it needs the replica's data, whether
+// clients send it again after a refusal, and under which topic its changes are logged. README.md has the steps.
 //
 // # Invariants
 //

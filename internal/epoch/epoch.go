@@ -4,7 +4,7 @@
 // terms. Voters whose disks were rolled back do not, so they can commit other entries
 // under the same names. Each leader therefore opens an epoch with a random ID. Two logs
 // that have one index in one epoch are the same up to that index, unless the leader itself was
-// reverted with its memory. A digest of the entries shows that.
+// rolled back with its memory. A digest of the entries shows that.
 //
 // The package is pure: it reads no disk, clock or socket.
 package epoch

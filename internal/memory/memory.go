@@ -1,5 +1,8 @@
 // Package memory fits what a replica holds to the memory that the process is given.
-// All that it holds for clients is charged to one [Pool].
+//
+// Clients decide how large requests and replies are, and how slowly they are read. Separate limits for each kind would
+// add up to more than the machine has. So all that a replica holds for clients is charged to one [Pool], and work that
+// finds no room there waits or is refused.
 package memory
 
 import (

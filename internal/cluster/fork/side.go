@@ -1,13 +1,13 @@
 // Package fork stops a store whose replicas have different histories, until an operator chooses one.
 //
-// Voters whose disks were reverted can commit other entries in place of acknowledged ones. Nothing on the disks shows
-// which history is the original, and to give up either may drop acknowledged writes. So no replica guesses:
+// Voters whose disks were rolled back can commit other entries in place of acknowledged ones. Nothing on the disks
+// shows which history is the original, and to give up either may drop acknowledged writes. So no replica guesses:
 //
 //  1. Two replicas that talk first test whether their histories conflict ([epoch.Conflict]).
 //  2. If so, both sync a mark with the name of each history, and pass their marks to every replica that they talk to.
-//     A replica with an open mark refuses clients and ends no lease. Raft goes on among those that fit.
+//     A replica with an open mark refuses clients and ends no lease. Raft goes on among those that agree.
 //  3. An operator's choice is one committed entry, which names the marked histories and so closes those marks.
-//     A replica in conflict sets its disk aside only if such an entry names its history.
+//     A replica in conflict quarantines its disk only if such an entry names its history.
 //
 // Only a replica with this cluster's random ID is heard, so a stranger cannot stop a store.
 package fork

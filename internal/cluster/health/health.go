@@ -1,10 +1,10 @@
-// Package health is the one judge of which replicas are fit to lead, to send a
-// file, to feed a read replica and to answer a peer's reads.
+// Package health is the one judge of which replicas are healthy enough to lead, to send a snapshot, to feed a read
+// replica and to answer a peer's reads. The code calls such a replica fit.
 //
-// A replica is following if it has applied what the cluster had a moment ago. A
-// part of it has stalled if it has work, and has gone without progress for far
-// longer than the same part needs on the quickest voter. A replica is fit if it
-// is following and nothing has stalled. Each judges itself, and tells the others.
+// A replica whose disk hangs still answers heartbeats, so peers that went by those would keep giving it work. Here each
+// replica judges itself, and tells the others. It is following if it has applied what the cluster had a moment ago.
+// A part of it has stalled if it has work, and has gone without progress for far longer than the same part needs on the
+// quickest voter. A replica is fit if it is following and nothing has stalled.
 // A [Monitor] turns all that into one [Verdict] on what the replica does with its clients' calls.
 //
 // Invariants:

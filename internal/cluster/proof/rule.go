@@ -1,7 +1,7 @@
 // Package proof keeps voters whose disks have gone back in time from costing the cluster a write.
 //
 // Raft is safe because any two majorities share a voter that remembers what it promised. A volume that was
-// reverted to a snapshot has forgotten, and looks like any other. So a voter is unproven from its start until
+// rolled back to a snapshot has forgotten, and looks like any other. So a voter is unproven from its start until
 // one of these holds:
 //
 //   - It drew its ID in this run, and so has never promised anything.
@@ -16,7 +16,7 @@
 //  2. An unproven voter counts for a leader's commits and reads only once the voters that are not past that
 //     leader's term suffice. It may have forgotten that it helped to elect a later leader.
 //
-// So any number of disks may be reverted, as long as one voter keeps each write. No smaller set would do: a voter
+// So any number of disks may be rolled back, as long as one voter keeps each write. No smaller set would do: a voter
 // that is left out may be the only one that remembers. A voter with an empty disk is left out too, since its
 // volume may only be unmounted.
 package proof

@@ -1,7 +1,9 @@
-// Package rollcall decides which of a cluster's replicas a recovery has heard, for `swapline accept` and a forced promotion alike.
+// Package rollcall decides which replicas a recovery has heard from, and which of their disks to go on from.
+// `swapline accept` and a forced promotion both use it.
 //
-// A replica is heard only by its own disk. Whatever else answers under its name or at its address shows nothing
-// of that disk, which may merely not be mounted. So only an operator can let a recovery go on without it.
+// Any replica may hold the only copy of an acknowledged write. So a replica counts as heard only if its own disk
+// answers. Whatever else answers under its name or at its address shows nothing of that disk, which may merely not be
+// mounted. Only an operator can let a recovery go on without it.
 package rollcall
 
 import (

@@ -1,6 +1,9 @@
-// Package route says where a replica sends the requests that it cannot decide
-// itself: to the leader for a voter, and up the tree for a read replica. While
-// that way is broken, they go through a relay. Nothing else sends a call to the leader again.
+// Package route says where a replica sends the requests that it cannot decide itself: to the leader for a voter, and
+// up the tree for a read replica. While that way is broken, they go through a relay, which is a member that passes
+// them on.
+//
+// No other package sends a call to the leader again. Retries in several layers would multiply, and one that did not
+// know whether the first try had arrived could apply a write twice.
 package route
 
 import (

@@ -1,6 +1,9 @@
-// Package witness exposes disks that have gone back in time. A log has a counter that only
-// grows, and is synced before it is told. Each member remembers the highest that
-// it has heard from every other, in its own log's note.
+// Package witness lets members notice that a peer's disk was rolled back.
+//
+// A rolled-back disk has forgotten votes and entries, and nothing on it shows that. So every log has a counter that
+// only grows, and each member saves the highest that it has heard from every other. A peer that returns with a lower
+// one has gone back in time. A counter is synced before it is told, or an ordinary power cut would look like a
+// rollback.
 package witness
 
 import (

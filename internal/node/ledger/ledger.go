@@ -1,9 +1,10 @@
-// Package ledger reads the fate of forwarded writes in the log, for a replica that got no reply.
+// Package ledger finds out from the log whether a forwarded write was applied, for a replica that got no reply.
+// Without that, the replica could neither answer its client nor safely send the write again.
 //
-// A stamped command may be proposed only in its [state.Scope]. A scope is over once an entry of a later
-// term is applied, since terms never fall along the log, or a marker that closes it. Whatever has not been met
-// by then never will be. That proof needs every entry since the scope began, so a replica that has
-// taken a file in their place, or gets no entries, asks a peer.
+// A forwarded command has a request ID, its stamp, and may be proposed only in the stretch of the log that the stamp
+// names, its [state.Scope]. A scope is over once an entry of a later term is applied, since terms never fall along the
+// log, or a marker that closes it. A command that has not been applied by then never will be. That proof needs every
+// entry since the scope began, so a replica that has taken a snapshot in their place, or gets no entries, asks a peer.
 //
 // Invariants:
 //  1. Nothing here is replicated state, and no timer decides a fate.

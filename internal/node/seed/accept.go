@@ -1,5 +1,8 @@
-// Package seed prepares a stopped replica's disk to start a new cluster: an empty one for `swapline init`, and one
-// with data for `swapline accept` or a region's forced promotion. Package join compares the seeds when their replicas meet.
+// Package seed prepares a stopped replica's disk to bootstrap a cluster: an empty one for `swapline init`, and one with
+// data for `swapline accept` or a region's forced promotion.
+//
+// A new cluster can lose the writes of an old one, so it takes an operator's word. The seed is that word, recorded on
+// the disk. Package join compares the seeds when their replicas meet.
 package seed
 
 import (

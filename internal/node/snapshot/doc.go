@@ -1,7 +1,10 @@
-// Package snapshot moves a state file from one replica to another: the send
-// and stage steps of a swap. Package backend has the rest.
+// Package snapshot moves a storage file from one replica, the donor, to another that is too far behind for the log.
+// Those are the send and stage steps of a swap. Package backend has the rest, and README.md follows a whole swap.
 //
-// The replica that needs a file pulls it, over a connection of its own:
+// A file of gigabytes takes minutes, in which links break and leaders change. If the leader pushed it, as in raft, each
+// such event would start the transfer again, and the leader's disk and link would carry it all.
+//
+// So the replica that needs a file pulls it, over a connection of its own:
 //
 //	Receiver                    Donor
 //	request(least index,  ->

@@ -1,12 +1,12 @@
-// Package store is one replica's disk at work: its identity, its log, its
-// storage file and the applier that moves entries from the one to the other.
-// Voters and read replicas differ only in where their entries come from.
+// Package store is one replica's disk at work: its identity, its log, its storage file and the applier that moves
+// entries from the one to the other. Voters and read replicas differ only in where their entries come from.
 //
-// Invariants:
-//  1. The storage file is the truth. The log continues from the index stored
-//     in it, and is never trimmed past that index.
-//  2. A disk that may have forgotten anything is never used under its old
-//     identity. It is set aside, and the replica starts again as a stranger.
+// The log and the file are synced apart, so a crash can leave either ahead. And a disk can come back damaged or old.
+//
+//  1. The storage file is the truth. The log continues from the index stored in it, and is never trimmed past that
+//     index. Otherwise a restart would apply an entry twice, or not at all.
+//  2. A disk that may have forgotten anything is never used under its old identity, since it could vote twice in one
+//     term. It is quarantined ("set aside" and "in doubt" in the code), and the replica rejoins under a new ID.
 package store
 
 import (

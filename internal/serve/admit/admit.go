@@ -1,8 +1,9 @@
 // Package admit decides who waits and who is refused when a replica is short of processors.
 //
-// Each call has a [Class] and an age: how long it has waited in its socket ([Laps])
-// and then for a handler ([Queue]). One table says what each class gets at each age.
-// A write costs every replica, so a [Throttle] also bounds how many are in progress.
+// Go's scheduler has no priorities, so in an overload every call would be late alike, and late keep-alives end
+// leases. So each call has a [Class] and an age: how long it has waited in its socket ([Laps]) and then for a handler
+// ([Queue]). One table says what each class gets at each age. A write costs every replica, so a [Throttle] also
+// bounds how many are in progress. README.md has all of a replica's rules for load.
 //
 // Invariants:
 //

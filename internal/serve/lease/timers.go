@@ -6,11 +6,13 @@
 //
 //  1. A timer starts no earlier than its grant or keep-alive was sent, and runs no faster than real time.
 //     It can fire late, never early.
-//  2. An expiry names the stamp that its lease had while the timer was due. The state machine drops it if
+//  2. An expiry names the log index (stamp) that its lease had while the timer was due. The state machine drops it if
 //     a keep-alive has been applied since. A timer is restarted without the log only if no expiry has named it.
 //  3. Every lease in the file has a timer, or a rebuild is under way that will give it one.
 //     Otherwise an abandoned lease would never end.
 //  4. During a hold the clock stands still, and the state machine drops expiries too.
+//
+// README.md follows a keep-alive and an expiry step by step.
 package lease
 
 import (

@@ -1,15 +1,19 @@
-// Package read decides every call that changes nothing: from this replica's
-// file, through a peer, or not at all.
+// Package read decides every call that changes nothing: from this replica's file, through a peer, or not at all.
 //
-// Invariants:
+// A replica may be behind without knowing it, and is far behind while it fetches a snapshot. Peers then answer for it,
+// so its clients see states that are newer than its own file. None of that may make an answer stale, or time go back.
 //
-//  1. A read pins one view and reads nothing else. A scan reads one revision.
-//  2. A linearizable read is decided at or above a read index that was asked for after it arrived.
-//  3. Every other call is decided at or above the replica's high-water mark: all that it has
-//     shown any client. While the file is older, such a call is made linearizable.
-//  4. After a start, the file decides nothing until a read index has found it up to date.
+//  1. A read pins one view and reads nothing else, and a scan reads one revision. Otherwise it could mix two files.
+//  2. A linearizable read is decided at or above a read index (a committed index that a majority has confirmed) that
+//     was asked for after the read arrived. An earlier one could miss a write that was acknowledged in between.
+//  3. Every other call is decided at or above the replica's high-water mark: the newest state that it has shown any
+//     client. While the file is older, such a call is made linearizable.
+//  4. A restart forgets that mark, so the file decides nothing until a read index has found it up to date.
 //  5. A denial comes only from a linearizable read, since clients take it as final.
-//  6. A partial file decides nothing that reaches outside it. Such a call is linearizable, and a peer answers it.
+//  6. A partial replica's file decides nothing outside its prefixes, where keys would seem not to exist. Such a call
+//     is linearizable, and a peer answers it.
+//
+// README.md follows a read step by step.
 package read
 
 import (

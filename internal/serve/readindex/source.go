@@ -1,5 +1,8 @@
-// Package readindex finds the index that a linearizable read must wait for. A member asks raft,
-// and a read replica asks its upstream, whose [Server] adds the call to a read round of its own.
+// Package readindex finds the index that a linearizable read must wait for: one that covers every write acknowledged
+// before the read began. A replica's own commit index will not do, since the replica may be cut off without knowing.
+//
+// A member asks raft. A read replica asks its upstream, whose [Server] answers many such calls with one question of its
+// own, so that the voters' work does not grow with the number of reads.
 package readindex
 
 import (

@@ -1,15 +1,17 @@
-// Package watch serves etcd's Watch streams. Each watcher is a cursor over the
-// revisions. One that is current hears of events as the applier publishes them.
-// One that is behind, because it began in the past, its client is slow or the
-// file was swapped, reads the same events from the file's history. While the
-// file itself is behind, they come from a peer's: see [Hub.Tend].
+// Package watch serves etcd's Watch streams.
+//
+// A watcher must get each event once and in order, though its client may be slow and its replica may swap files.
+// A queue for each watcher would grow without limit, and would miss the entries that a swap skips. So a watcher is only
+// a cursor over the revisions. One that is current, or at the head, hears of events as the applier publishes them.
+// One that is behind reads the same events from the file's history. While the file itself is behind, they are fetched
+// from a peer, which the code calls borrowing: see [Hub.Tend]. README.md has the parts.
 //
 // Invariants:
 //
 //  1. One goroutine, the hub's, owns every cursor. An idle stream has no goroutine here.
 //  2. A cursor moves only past events that are in its stream's outbox, a whole
-//     revision at a time, so there is no gap and no repeat. A cursor below the
-//     compaction floor ends as compacted.
+//     revision at a time, so there is no gap and no repeat. A cursor whose next
+//     revision has been compacted ends as compacted.
 //  3. Events, progress and cancellations share the outbox, so none overtakes another.
 //     While a watcher lasts, no header claims a revision whose events are yet to come.
 //  4. The head never passes a change of permissions before every watcher that
