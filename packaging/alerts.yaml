@@ -94,6 +94,20 @@ groups:
         expr: swapline_kept_directories > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps files that only an operator may delete."}
+      - alert: SwaplineVoterReplaced
+        expr: increase(swapline_replacement_steps_total{step="add-spare"}[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has called on a spare to take a lost voter's place."}
+      - alert: SwaplineSpareBlocked
+        expr: swapline_spare{state="blocked"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is a spare that cannot act."}
+      - alert: SwaplineReplacementStuck
+        expr: swapline_replacing_voter == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has been replacing a voter for ten minutes."}
       - alert: SwaplineUpgradeUnfinished
         expr: swapline_cluster_version < swapline_newest_cluster_version
         for: 6h

@@ -130,3 +130,14 @@ tests:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 10m, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineArchiveBehind"})', eval_time: 18m, exp_samples: [{labels: "{}", value: 1}]}
       - {expr: 'count(ALERTS{alertstate="firing",alertname="SwaplineArchiveGap"})', eval_time: 30m, exp_samples: [{labels: "{}", value: 1}]}
+  - name: a spare waits for a voter, acts, and leaves another blocked
+    interval: 1m
+    input_series:
+      - {series: 'swapline_spare{state="waiting"}', values: 1+0x11 0+0x20}
+      - {series: 'swapline_spare{state="blocked"}', values: 0+0x11 1+0x20}
+      - {series: 'swapline_replacement_steps_total{step="add-spare"}', values: 0+0x11 1+0x20}
+      - {series: swapline_replacing_voter, values: 0+0x11 1+0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 11m, exp_samples: []}
+      - {expr: 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 14m, exp_samples: [{labels: '{alertname="SwaplineVoterReplaced"}', value: 1}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25m, exp_samples: [{labels: "{}", value: 3}]}

@@ -33,6 +33,7 @@ type commandLine struct {
 	Rate     rateCommand     `cmd:"" help:"Limit the requests a second of a user, or under a prefix."`
 	Leases   leasesCommand   `cmd:"" help:"Keep leases from expiring for a while."`
 	Drain    drainCommand    `cmd:"" help:"Move the lead and the clients off a replica, and wait until it is safe to stop."`
+	Replace  replaceCommand  `cmd:"" help:"Give a voter's place to a read replica."`
 	Upgrade  upgradeCommand  `cmd:"" help:"Hold the cluster's version during an upgrade, and raise it afterwards."`
 	Snapshot snapshotCommand `cmd:"" help:"Restore, inspect or export a backup."`
 	Archive  archiveCommand  `cmd:"" help:"Ship an archive off its machine."`

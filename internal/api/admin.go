@@ -17,6 +17,7 @@ func (s adminService) register(registrar *rpc.Server) {
 	registrar.RegisterService(admin.Service(
 		admin.Region.Handle(s.region),
 		admin.ForceRegion.Handle(s.region),
+		admin.Replace.Handle(s.replace),
 		greetMethod.Handle(s.greet),
 		admin.RevisionAt.Handle(s.revisionAt),
 		admin.Top.Handle(sampler.top),

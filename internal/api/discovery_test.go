@@ -45,8 +45,8 @@ func TestASyncDuringAPauseLeavesAClientBothItsReadReplicas(t *testing.T) {
 	knownbug.Fails(t, fault)
 }
 
-// startCutOffSpare returns a client that has synced after one of two read replicas was restarted behind a cut.
-func startCutOffSpare(t *testing.T) (harness, *clientv3.Client) {
+// startCutOffFallback returns a client that has synced after one of two read replicas was restarted behind a cut.
+func startCutOffFallback(t *testing.T) (harness, *clientv3.Client) {
 	h := start(t, cluster.Options{Size: 1, Proxy: true})
 	other, cut := must(h.AddReadReplica()), must(h.AddReadReplica())
 	h.awaitListed(other, 2)
@@ -66,20 +66,21 @@ func startCutOffSpare(t *testing.T) (harness, *clientv3.Client) {
 	return h, client
 }
 
-func TestASpareThatHasCaughtUpAnswersSerializableReadsInAnOutage(t *testing.T) {
+func TestAFallbackThatHasCaughtUpAnswersSerializableReadsInAnOutage(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
-	spare := must(h.AddReadReplica())
-	h.expect("catch up", spare.WaitHealthy(h.ctx), nil)
+	fallback := must(h.AddReadReplica())
+	h.expect("catch up", fallback.WaitHealthy(h.ctx), nil)
 	h.Node(0).Kill()
-	port := strings.LastIndex(spare.ClientURL, ":") + 1
-	client := h.clientWith(clientv3.Config{Endpoints: []string{spare.ClientURL[:port] + "0" + spare.ClientURL[port:]}, MaxUnaryRetries: 1})
+	port := strings.LastIndex(fallback.ClientURL, ":") + 1
+	address := fallback.ClientURL[:port] + "0" + fallback.ClientURL[port:]
+	client := h.clientWith(clientv3.Config{Endpoints: []string{address}, MaxUnaryRetries: 1})
 	for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) { // for it to notice
 		h.expect("read", second(client.Get(h.ctx, "k", clientv3.WithSerializable())), nil)
 	}
 }
 
-func TestACutOffSpareTakesNoCallOfAClientThatNamesNoPort(t *testing.T) {
-	h, client := startCutOffSpare(t)
+func TestACutOffFallbackTakesNoCallOfAClientThatNamesNoPort(t *testing.T) {
+	h, client := startCutOffFallback(t)
 	var err error
 	for began := time.Now(); err == nil && time.Since(began) < 30*time.Second; {
 		_, err = pb.NewKVClient(client.ActiveConnection()).Range(h.ctx, &pb.RangeRequest{Key: []byte("k")}, grpc.CallAuthority("localhost"))
@@ -87,8 +88,8 @@ func TestACutOffSpareTakesNoCallOfAClientThatNamesNoPort(t *testing.T) {
 	knownbug.Fails(t, err)
 }
 
-func TestASpareThatReachesNoPeerAfterItsRestartTakesNoCall(t *testing.T) {
-	h, client := startCutOffSpare(t)
+func TestAFallbackThatReachesNoPeerAfterItsRestartTakesNoCall(t *testing.T) {
+	h, client := startCutOffFallback(t)
 	var callers errgroup.Group
 	for range 8 {
 		callers.Go(func() error {

@@ -113,7 +113,7 @@ func (s *server) check(call *rpc.Stream) error {
 	}
 	verdict := s.replica.Verdict()
 	unled := verdict.ForCall(health.AfterLogin) == health.Redirect
-	if unled && verdict.Reason == health.Partitioned && cameToSpare(call) { // whoever named this replica could not know
+	if unled && verdict.Reason == health.Partitioned && cameToFallback(call) { // whoever named this replica could not know
 		if call.Method() != pb.KV_Range_FullMethodName || !s.reads.CaughtUp() { // it may be serializable
 			return call.GiveBack()
 		}

@@ -133,6 +133,9 @@ func (s *server) methods() map[string]row {
 		"Admin/ReleaseLeases": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
 			precheck: validJSON(admin.ReleaseLeases, nil),
 		}},
+		"Admin/Replace": {root, noRate, needsState, resent, logMembers, &extras{
+			precheck: validJSON(admin.Replace, nil),
+		}},
 		// An order may bring its own password, for a cluster with no leader: see adminService.mayOrder.
 		"Admin/Region": {byHandler, noRate, needsState, resent, logMembers, nil},
 		"Admin/ForceRegion": {byHandler, noRate, needsState, resent, logMembers, &extras{

@@ -25,8 +25,11 @@ func (b Backup) checkArchive(dataDir string, role Membership) error {
 	if len(role.FollowPrefix) > 0 {
 		return errors.New("--archive needs every key, so it cannot go with --follow-prefix")
 	}
-	if !role.NeverVotes() {
+	if !role.StartsAsReadReplica() {
 		return errors.New("--archive is for a read replica, so that it slows no voter: start one with --follow and no --region, and give it the flag")
+	}
+	if role.Spare {
+		return errors.New("--archive and --spare are both set: a voter keeps no archive, so give each its own read replica")
 	}
 	if b.ArchiveRetention < leastArchiveRetention {
 		return fmt.Errorf("--archive-retention is %v: give at least %v, such as 24h", b.ArchiveRetention, leastArchiveRetention)

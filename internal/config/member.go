@@ -62,6 +62,12 @@ type Membership struct {
 
 	UnprovenWait time.Duration `placeholder:"TIME" help:"How long a bare majority waits for another voter after a reboot. If it goes on and a volume was reverted, writes can be lost (default: until 'swapline resume')."`
 
+	// Spare is off because it gives the machine a vote that nobody has chosen just then. It ends the wait for
+	// an operator after a voter is lost. Turn it on for a read replica that is as strong as a voter.
+	// See journal/decisions/membership/replacing-a-voter.md.
+	Spare      bool          `help:"While this is a read replica, have it take the place of a voter that is lost."`
+	SpareAfter time.Duration `default:"5m" help:"How long a voter must be silent before this spare takes its place."`
+
 	ElectionTimeoutGiven bool                `kong:"-"` // ElectionTimeout is not left to its default
 	Voters               map[string][]string `kong:"-"` // InitialCluster, by name
 }
@@ -120,13 +126,13 @@ func (c *Membership) complete(m *Member) error {
 			return err
 		}
 	}
-	if c.NeverVotes() && c.InitialCluster != "" {
+	if c.StartsAsReadReplica() && c.InitialCluster != "" {
 		return errors.New("--follow and --initial-cluster are both set: keep the first for a read replica, or the second for a voter")
 	}
-	if c.NeverVotes() && c.LeaderPriority != 0 {
+	if c.StartsAsReadReplica() && !c.Spare && c.LeaderPriority != 0 {
 		return errors.New("--follow and --leader-priority are both set: a read replica never leads")
 	}
-	if err := cmp.Or(c.checkPrefixes(), c.checkRegion()); err != nil {
+	if err := cmp.Or(c.checkPrefixes(), c.checkRegion(), c.checkSpare()); err != nil {
 		return err
 	}
 	voters, err := parseVoters(c.InitialCluster)
@@ -148,7 +154,7 @@ func (c *Membership) complete(m *Member) error {
 	}
 	if listed {
 		m.InitialAdvertisePeerURLs = own
-	} else if !c.NeverVotes() {
+	} else if !c.StartsAsReadReplica() {
 		voters[m.Name] = m.InitialAdvertisePeerURLs
 	}
 	mistakes := []error{
@@ -190,8 +196,8 @@ func (c *Membership) AfterApply(command *kong.Context) error {
 	return nil
 }
 
-// NeverVotes reports whether the replica is a read replica for good.
-func (c *Membership) NeverVotes() bool { return len(c.Follow) > 0 && c.Region == "" }
+// StartsAsReadReplica reports whether the replica is one until it is given a voter's place.
+func (c *Membership) StartsAsReadReplica() bool { return len(c.Follow) > 0 && c.Region == "" }
 
 func (c *Membership) checkRegion() error {
 	switch {
@@ -202,6 +208,20 @@ func (c *Membership) checkRegion() error {
 		return errors.New("--region and --follow-prefix are both set: a partial replica can never be promoted")
 	case c.StoreID == 0:
 		return errors.New("--region needs --store-id, so that no region founds a store of its own: `swapline status` shows the ID")
+	}
+	return nil
+}
+
+// leastSpareAfter is only a check on the unit. Anything near it replaces a voter that restarts.
+const leastSpareAfter = time.Second
+
+func (c *Membership) checkSpare() error {
+	switch {
+	case !c.Spare:
+	case len(c.FollowPrefix) > 0:
+		return errors.New("--spare and --follow-prefix are both set: a partial replica can never vote")
+	case c.SpareAfter < leastSpareAfter:
+		return fmt.Errorf("--spare-after is %v: give longer than a voter takes to restart, such as 5m", c.SpareAfter)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/members"
 	"github.com/swapline/swapline/internal/cluster/region"
+	"github.com/swapline/swapline/internal/cluster/replace"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/migrate"
@@ -85,8 +86,14 @@ func (r *Replica) Upgrade() *upkeep.Steering { return r.upgrade }
 // Migration is of use only while it is active, and for its report.
 func (r *Replica) Migration() *migrate.Router { return r.migration }
 
-// Regions moves the voters between regions. Once it is Reopening, the caller stops the replica as usual, and Run returns ErrRejoin.
+// Regions moves the voters between regions.
 func (r *Replica) Regions() *region.Agent { return r.regions }
+
+// Replacements gives voters' places to read replicas.
+func (r *Replica) Replacements() *replace.Agent { return r.replacements }
+
+// Reopening is closed when the replica changes its role. The caller then stops it as usual, and Run returns ErrRejoin.
+func (r *Replica) Reopening() <-chan struct{} { return r.role.Reopening() }
 
 // File backs up and defragments the storage file.
 func (r *Replica) File() maintenance.File {

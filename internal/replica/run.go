@@ -22,7 +22,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	case <-ctx.Done():
 		r.shutdown.HandOver()
 		r.shutdown.settle()
-		r.regions.Drained(r.life)
+		r.role.Drained(r.life)
 		r.stop(nil)
 	case <-r.life.Done():
 	}
@@ -75,6 +75,10 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 	start(r.housekeeper.Run)
 	start(r.quota.Run)
 	start(r.regions.Run)
+	start(r.replacements.Run)
+	if r.node == nil && r.config.neverVotes() == "" {
+		start(r.role.AwaitPlace)
+	}
 	if r.store.Partial() {
 		start(func(ctx context.Context) { r.watches.ServeOutside(ctx, r.borrower.AskOutside) })
 	}
@@ -135,8 +139,8 @@ func (r *Replica) close(cause error) error {
 	} else if cause == nil {
 		cause = err
 	}
-	if r.regions != nil {
-		cause = r.regions.Conclude(cause)
+	if r.role != nil {
+		cause = r.role.Conclude(cause)
 	}
 	return r.release(r.store.Dir, cause)
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/cluster/replace"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/archive"
 	"github.com/swapline/swapline/internal/serve/leasing"
@@ -21,12 +22,13 @@ import (
 
 // An Account is what one replica tells a [Surveyor] of itself.
 type Account struct {
-	Self    *Self
-	Version string
-	Place   health.Place
-	Health  *health.Judge
-	Quota   *upkeep.Quota
-	Upgrade *upkeep.Upgrade
+	Self         *Self
+	Version      string
+	Place        health.Place
+	Health       *health.Judge
+	Quota        *upkeep.Quota
+	Upgrade      *upkeep.Upgrade
+	Replacements *replace.Agent
 	// Archiver is nil without an archive, and Expiry on a read replica.
 	Archiver *archive.Archiver
 	Expiry   *leasing.Expiry
@@ -44,6 +46,7 @@ func (a *Account) report() status.Replica {
 	report := status.Replica{
 		ID: strconv.FormatUint(s.Member, 16), Name: s.Name, Role: s.role(), Version: a.Version,
 		Zone: a.Place.Zone, LeaderPriority: a.Place.Priority, Partial: a.Self.Store.Partial(),
+		Spare:          a.Replacements.IsSpare(),
 		ClusterVersion: a.Self.Store.Version(), NewestClusterVersion: compat.Newest, Hold: a.Upgrade.Hold(),
 		Term: s.Term, Applied: s.Applied, Revision: s.Revision,
 		FileBytes: s.FileBytes, InUseBytes: s.InUseBytes, QuotaBytes: s.Quota, Problems: a.problems(s),
@@ -117,6 +120,9 @@ func (a *Account) problems(s Status) (problems []string) {
 	}
 	if reason := a.Self.Obstacle(); reason != nil {
 		problems = append(problems, reason.Error())
+	}
+	if news := a.Replacements.News(); news != "" {
+		problems = append(problems, news)
 	}
 	if a.Health.Leaving() {
 		problems = append(problems, "is draining or stopping")

@@ -19,7 +19,7 @@ import (
 // If snapshot names a file, the replica is to be restored from it, here and by this user.
 // Otherwise the settings may be for another machine, so this one's ports and rights are not tried.
 func (s Server) Check(ctx context.Context, snapshot string) error {
-	set, voter := s.Settings, !s.Settings.NeverVotes()
+	set, voter := s.Settings, !s.Settings.StartsAsReadReplica() || s.Settings.Spare
 	ports := append(s.clientPorts(), portsOf("--listen-peer-urls", set.ListenPeerURLs)...)
 	authOn, err := datadir.Foresee(set.DataDir)
 	problems := []error{err, checkClashes(ports), s.Certificates.CheckDates(), s.checkVotersListed()}
@@ -48,7 +48,7 @@ func (s Server) Check(ctx context.Context, snapshot string) error {
 // would have no peer to ask. After `swapline init` or a restore, it would start without the other voters.
 func (s Server) checkVotersListed() error {
 	set := s.Settings
-	if set.NeverVotes() || set.InitialCluster != "" || set.StoreID == 0 {
+	if set.StartsAsReadReplica() || set.InitialCluster != "" || set.StoreID == 0 {
 		return nil
 	}
 	id, _ := datadir.LiveIn(set.DataDir).Identity() // there is none before the first start

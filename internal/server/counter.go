@@ -12,12 +12,9 @@ import (
 
 // openCounter finds a member's counter its place. Call done once the replica has stopped.
 func (s Server) openCounter() (_ proof.Counter, done func(), _ error) {
-	if s.Settings.NeverVotes() { // a read replica promises nothing
-		return nil, func() {}, nil
-	}
 	counter, err := counterfile.Open(s.Settings.CounterDir, datadir.LiveIn(s.Settings.DataDir).Log())
 	if err != nil {
-		return nil, nil, fmt.Errorf("--counter-dir: %w", err)
+		return nil, func() {}, fmt.Errorf("--counter-dir: %w", err)
 	}
 	s.Logger.Info("keeping the counter off the data's volume", "in", counter.Dirs())
 	id, _ := datadir.LiveIn(s.Settings.DataDir).Identity() // a new disk has none

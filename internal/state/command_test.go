@@ -65,7 +65,7 @@ func FuzzCommand(f *testing.F) {
 		n.command(Server, guarded), n.command(n.login("alice"), putLeased("b", 1)), n.command(Credential{CommonName: "alice"}, del("a", "b")),
 		n.command(Server, &pb.AuthRoleGrantPermissionRequest{Name: "alice", Perm: readWrite("x", "y")}),
 		oldRenewal([]int64{1, 2}), Expire([]LeaseStamp{{1, 10}}),
-		ChangeMembers(Server, MemberChange{MemberAdd, 1, Member{ID: 2}}),
+		ChangeMembers(Server, MemberChange{Kind: MemberAdd, ID: 1, Member: Member{ID: 2}}),
 	} {
 		f.Add([]byte(cmd))
 	}

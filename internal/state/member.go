@@ -27,6 +27,16 @@ type Member struct {
 	// Moved is when an update gave it PeerURLs, in Unix milliseconds, until it has run at those.
 	// It is kept from the third version on.
 	Moved int64 `json:"moved,omitempty"`
+
+	// The rest is kept from the sixth version on.
+
+	Zone string `json:"zone,omitempty"`
+	// Replaces is the ID of the member whose place this one is taking, until that has left.
+	Replaces uint64 `json:"replaces,omitempty"`
+	// Spare is set meanwhile if no operator has asked for that.
+	Spare bool `json:"spare,omitempty"`
+	// Formerly has the earlier holders of its place, oldest first.
+	Formerly []Holder `json:"formerly,omitempty"`
 }
 
 // A MemberChange changes one member, and so at most one voter.
@@ -34,6 +44,8 @@ type MemberChange struct {
 	Kind   MemberChangeKind `json:"kind"`
 	ID     uint64           `json:"id,omitempty"`
 	Member Member           `json:"member"`
+	// While, if set, must be the replacement that is under way, or the change is refused. It needs the sixth version.
+	While Replacement `json:"while,omitzero"`
 }
 
 // A MemberChangeKind says which fields of a MemberChange count. The numbers are
@@ -50,7 +62,7 @@ const (
 	MemberUpdate
 	// MemberPromote makes the learner ID a voter.
 	MemberPromote
-	// MemberPublish gives ID Member.Name and Member.ClientURLs. It ends a move to Member.PeerURLs.
+	// MemberPublish gives ID Member.Name, Member.ClientURLs and Member.Zone. It ends a move to Member.PeerURLs.
 	MemberPublish
 	// MemberClaim sets ID's claim to Member.Claim. It can be repeated, and is
 	// refused with "member ID already exist" if another disk came first.
@@ -58,6 +70,10 @@ const (
 	// MemberReplace turns ID into a claimed learner Member.ID with the same name,
 	// URLs and wish to vote. It can be repeated.
 	MemberReplace
+
+	// MemberAddHeir adds Member as a learner that is to take the place of ID. A learner that
+	// was to do so leaves, if While names it. It needs the sixth version.
+	MemberAddHeir MemberChangeKind = 190
 )
 
 // Members returns the members in order of ID. A blank file has none.
@@ -81,6 +97,9 @@ func (q *query) listMembers() (*pb.MemberListResponse, error) {
 	}
 	return reply, err
 }
+
+// MeantToVote reports whether the member votes, or will once it has caught up.
+func (m Member) MeantToVote() bool { return !m.Learner || m.WantsVote }
 
 // Proto returns the member as clients see it. One that was added as a voter
 // shows as that until a disk takes its place: from then on an operator may be
@@ -137,12 +156,21 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	if !u.rules.MemberChangeRecords {
 		change.Member.Moved = 0
 	}
-	wasListed := Lists(members, change.ID)
+	if !u.rules.Replacements {
+		change.Member.Zone = ""
+		if change.Kind == MemberAddHeir || change.While != (Replacement{}) {
+			return nil, ErrNotUpgraded
+		}
+	}
+	before := slices.Clone(members)
 	if members, err = roster(members).changed(change); err != nil {
 		return nil, err
 	}
-	if wasListed && !Lists(members, change.ID) {
-		if err := recordFormer(u.batch, change.ID); err != nil {
+	for _, m := range before {
+		if Lists(members, m.ID) {
+			continue
+		}
+		if err := recordFormer(u.batch, m.ID); err != nil {
 			return nil, err
 		}
 	}
@@ -191,6 +219,9 @@ func (r roster) checkURLs(id uint64, urls []string) error {
 
 // changed may overwrite r, whether or not it refuses the change.
 func (r roster) changed(c MemberChange) (roster, error) {
+	if (c.While != Replacement{} || c.Kind == MemberAddHeir) && c.While != ReplacementIn(r) {
+		return nil, ErrReplacementChanged
+	}
 	switch i := r.index(c.ID); {
 	case c.Kind == MemberAdd:
 		m := c.Member
@@ -203,7 +234,10 @@ func (r roster) changed(c MemberChange) (roster, error) {
 	case (c.Kind == MemberRemove || c.Kind == MemberReplace) && r.lastVoter(c.ID):
 		return nil, rpctypes.ErrGRPCMemberNotEnoughStarted
 	case c.Kind == MemberRemove:
+		r.redirectHeir(c.ID, 0)
 		return slices.Delete(r, i, i+1), nil
+	case c.Kind == MemberAddHeir:
+		return r.withHeir(r[i], c.Member)
 	default:
 		return r, r.edit(&r[i], c.Kind, c.Member)
 	}
@@ -222,7 +256,7 @@ func (r roster) edit(m *Member, kind MemberChangeKind, given Member) error {
 		}
 		m.Learner, m.WantsVote = false, false
 	case MemberPublish:
-		m.Name, m.ClientURLs = given.Name, given.ClientURLs
+		m.Name, m.ClientURLs, m.Zone = given.Name, given.ClientURLs, given.Zone
 		if slices.Equal(m.PeerURLs, given.PeerURLs) {
 			m.Moved = 0
 		}
@@ -235,6 +269,7 @@ func (r roster) edit(m *Member, kind MemberChangeKind, given Member) error {
 		if err := r.admit(Member{ID: given.ID}); err != nil {
 			return err
 		}
+		r.redirectHeir(m.ID, given.ID)
 		m.ID, m.Claim = given.ID, given.ID
 		m.Learner, m.WantsVote = true, m.WantsVote || !m.Learner
 	default:

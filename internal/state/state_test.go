@@ -218,25 +218,25 @@ func TestMembers(t *testing.T) {
 		change MemberChange
 		want   error
 	}{
-		{MemberChange{MemberAdd, 0, two}, nil},
-		{MemberChange{MemberAdd, 0, two}, rpctypes.ErrGRPCMemberExist},
-		{MemberChange{MemberAdd, 0, Member{ID: 3, PeerURLs: two.PeerURLs}}, rpctypes.ErrGRPCPeerURLExist},
-		{MemberChange{MemberAdd, 0, Member{ID: 3, Learner: true}}, nil},
-		{MemberChange{MemberUpdate, 3, two}, rpctypes.ErrGRPCPeerURLExist},
-		{MemberChange{MemberRemove, 1, Member{}}, rpctypes.ErrGRPCMemberNotEnoughStarted},
-		{MemberChange{MemberReplace, 1, Member{ID: 9}}, rpctypes.ErrGRPCMemberNotEnoughStarted},
-		{MemberChange{MemberClaim, 2, Member{Claim: 20}}, nil},
-		{MemberChange{MemberClaim, 2, Member{Claim: 20}}, nil},
-		{MemberChange{MemberClaim, 2, Member{Claim: 21}}, rpctypes.ErrGRPCMemberExist},
-		{MemberChange{MemberPromote, 2, Member{}}, nil},
-		{MemberChange{MemberPromote, 2, Member{}}, rpctypes.ErrGRPCMemberNotLearner},
-		{MemberChange{MemberPublish, 2, Member{Name: "two"}}, nil},
-		{MemberChange{MemberReplace, 1, Member{ID: 2}}, rpctypes.ErrGRPCMemberExist},
-		{MemberChange{MemberReplace, 1, Member{ID: 9}}, nil},
-		{MemberChange{MemberReplace, 1, Member{ID: 9}}, nil},
-		{MemberChange{MemberReplace, 1, Member{ID: 8}}, rpctypes.ErrGRPCMemberNotFound},
-		{MemberChange{MemberReplace, 3, Member{ID: 4}}, nil},
-		{MemberChange{MemberRemove, 3, Member{}}, rpctypes.ErrGRPCMemberNotFound},
+		{MemberChange{Kind: MemberAdd, ID: 0, Member: two}, nil},
+		{MemberChange{Kind: MemberAdd, ID: 0, Member: two}, rpctypes.ErrGRPCMemberExist},
+		{MemberChange{Kind: MemberAdd, ID: 0, Member: Member{ID: 3, PeerURLs: two.PeerURLs}}, rpctypes.ErrGRPCPeerURLExist},
+		{MemberChange{Kind: MemberAdd, ID: 0, Member: Member{ID: 3, Learner: true}}, nil},
+		{MemberChange{Kind: MemberUpdate, ID: 3, Member: two}, rpctypes.ErrGRPCPeerURLExist},
+		{MemberChange{Kind: MemberRemove, ID: 1, Member: Member{}}, rpctypes.ErrGRPCMemberNotEnoughStarted},
+		{MemberChange{Kind: MemberReplace, ID: 1, Member: Member{ID: 9}}, rpctypes.ErrGRPCMemberNotEnoughStarted},
+		{MemberChange{Kind: MemberClaim, ID: 2, Member: Member{Claim: 20}}, nil},
+		{MemberChange{Kind: MemberClaim, ID: 2, Member: Member{Claim: 20}}, nil},
+		{MemberChange{Kind: MemberClaim, ID: 2, Member: Member{Claim: 21}}, rpctypes.ErrGRPCMemberExist},
+		{MemberChange{Kind: MemberPromote, ID: 2, Member: Member{}}, nil},
+		{MemberChange{Kind: MemberPromote, ID: 2, Member: Member{}}, rpctypes.ErrGRPCMemberNotLearner},
+		{MemberChange{Kind: MemberPublish, ID: 2, Member: Member{Name: "two"}}, nil},
+		{MemberChange{Kind: MemberReplace, ID: 1, Member: Member{ID: 2}}, rpctypes.ErrGRPCMemberExist},
+		{MemberChange{Kind: MemberReplace, ID: 1, Member: Member{ID: 9}}, nil},
+		{MemberChange{Kind: MemberReplace, ID: 1, Member: Member{ID: 9}}, nil},
+		{MemberChange{Kind: MemberReplace, ID: 1, Member: Member{ID: 8}}, rpctypes.ErrGRPCMemberNotFound},
+		{MemberChange{Kind: MemberReplace, ID: 3, Member: Member{ID: 4}}, nil},
+		{MemberChange{Kind: MemberRemove, ID: 3, Member: Member{}}, rpctypes.ErrGRPCMemberNotFound},
 	} {
 		if err := n.change(step.change).Err; fmt.Sprint(err) != fmt.Sprint(step.want) || n.effects.MembersChanged != (err == nil) {
 			t.Fatalf("step %d: got %v and %+v, want %v", i, err, n.effects, step.want)
@@ -255,7 +255,7 @@ func TestHashSeesEveryKindOfState(t *testing.T) {
 	for i, cmd := range []Command{
 		n.command(Server, put("a", "")), n.command(Server, &pb.LeaseGrantRequest{ID: 1}), oldRenewal([]int64{1}),
 		n.command(Server, compact(1)), n.command(Server, &pb.AuthRoleAddRequest{Name: "r"}), n.command(Server, raise(pb.AlarmType_NOSPACE)),
-		ChangeMembers(Server, MemberChange{MemberPublish, 1, Member{Name: "renamed"}}),
+		ChangeMembers(Server, MemberChange{Kind: MemberPublish, ID: 1, Member: Member{Name: "renamed"}}),
 	} {
 		n.check(n.applyCommand(cmd, false).Err)
 		if seen[n.hash()] {

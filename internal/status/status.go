@@ -49,6 +49,8 @@ type Replica struct {
 	Zone string `json:"zone,omitempty"`
 	// Partial is set for a read replica that holds only some prefixes.
 	Partial bool `json:"partial,omitempty"`
+	// Spare is set for a read replica that would take a lost voter's place.
+	Spare bool `json:"spare,omitempty"`
 	// Unasked is set for a read replica that gave no account of itself. It has none of the fields below.
 	Unasked bool `json:"unasked,omitempty"`
 	// LeaderPriority is the setting of that name.

@@ -60,6 +60,9 @@ func (r Replica) describeRole() string {
 	if r.Partial {
 		return "partial replica"
 	}
+	if r.Spare {
+		return "spare"
+	}
 	return string(r.Role)
 }
 

@@ -154,7 +154,7 @@ func TestOnlyReplicasThatShareClientsAreEvenedOut(t *testing.T) {
 	}
 }
 
-func TestSparesAreTheStartingAndLatelyStoppedReadReplicas(t *testing.T) {
+func TestFallbacksAreTheStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		at := func(url string, card Card) Card { card.ClientURLs = []string{url}; return card }
 		own := at("own", readReplica(1, "a", true))
@@ -166,7 +166,7 @@ func TestSparesAreTheStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 		c.Saw([]Card{stopped, starting(back), at("silent", readReplica(10, "a", true))})
 		expect := func(endpoints []Card, want ...uint64) {
 			t.Helper()
-			if got := each(c.Spares(endpoints), func(card Card) uint64 { return card.ID }); !slices.Equal(got, want) {
+			if got := each(c.Fallbacks(endpoints), func(card Card) uint64 { return card.ID }); !slices.Equal(got, want) {
 				t.Errorf("got %v, want %v", got, want)
 			}
 		}
@@ -178,17 +178,18 @@ func TestSparesAreTheStartingAndLatelyStoppedReadReplicas(t *testing.T) {
 	})
 }
 
-func TestAStoppedReadReplicaStaysASpareThoughItsUpstreamRestarts(t *testing.T) {
+func TestAStoppedReadReplicaStaysAFallbackThoughItsUpstreamRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		own, stopped := readReplica(1, "a", true), readReplica(2, "a", true)
 		stopped.Stopping, stopped.ClientURLs = true, []string{"stopped"}
 		c := among(own)
-		expect := func(after time.Duration, spares int, gone ...Card) {
+		expect := func(after time.Duration, fallbacks int, gone ...Card) {
 			t.Helper()
 			time.Sleep(after)
 			c.Ask = func(context.Context) ([][]byte, error) { return [][]byte{encode([]Card{own}, gone)}, nil }
-			if endpointIDs(t, c, "host"); len(c.Spares([]Card{own})) != spares {
-				t.Errorf("the spares are %v, want %d", c.Spares([]Card{own}), spares)
+			endpointIDs(t, c, "host")
+			if len(c.Fallbacks([]Card{own})) != fallbacks {
+				t.Errorf("the fallbacks are %v, want %d", c.Fallbacks([]Card{own}), fallbacks)
 			}
 		}
 		expect(0, 1, stopped)

@@ -61,10 +61,10 @@ func drawFor(host string, cards []Card, count int) []Card {
 	return cards[:min(len(cards), count)]
 }
 
-// Spares returns the other read replicas that are starting or have lately stopped or crashed, if [Census.Endpoints]
+// Fallbacks returns the other read replicas that are starting or have lately stopped or crashed, if [Census.Endpoints]
 // has found just one in the whole cluster. A client that kept just that one could not ask again once it is restarted
-// in its turn. One that is unfit or silent for another reason is no spare: it may take calls that it cannot serve.
-func (c *Census) Spares(endpoints []Card) (spares []Card) {
+// in its turn. One that is unfit or silent for another reason is no fallback: it may take calls that it cannot serve.
+func (c *Census) Fallbacks(endpoints []Card) (fallbacks []Card) {
 	if len(endpoints) != 1 {
 		return nil
 	}
@@ -82,11 +82,11 @@ func (c *Census) Spares(endpoints []Card) (spares []Card) {
 		// An address can pass to a replica with another ID or other prefixes.
 		reused := slices.ContainsFunc(card.ClientURLs, func(url string) bool { return taken[url] })
 		if i > 0 && restarting && own.canStandIn(card) && !reused {
-			spares = append(spares, card)
+			fallbacks = append(fallbacks, card)
 		}
 		for _, url := range card.ClientURLs {
 			taken[url] = true
 		}
 	}
-	return spares[:min(len(spares), mostEndpoints-1)]
+	return fallbacks[:min(len(fallbacks), mostEndpoints-1)]
 }

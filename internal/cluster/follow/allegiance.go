@@ -17,18 +17,22 @@ import (
 )
 
 // clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs
-// to the cluster that answers there, and to any that lists it as a member. It must be of this store, if that is given.
-func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.StoreID) (uint64, error) {
+// to the cluster that answers there, and to any that lists it as a member or as one that was replaced.
+// It must be of this store, if that is given. The replicas at others are asked too, and count for nothing themselves.
+func clusterOfSeeds(
+	ctx context.Context, s *search, seeds []string, store state.StoreID, others ...string,
+) (uint64, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome)
-	for _, seed := range seeds {
-		asking.Go(func() { s.report(ctx, seed, 0, outcomes) })
+	asked := slices.Concat(seeds, others)
+	for _, url := range asked {
+		asking.Go(func() { s.report(ctx, url, 0, outcomes) })
 	}
 	places, anotherStore := map[uint64][]string{}, false
-	for range seeds {
+	for range asked {
 		var o outcome
 		select {
 		case o = <-outcomes:
@@ -49,7 +53,8 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.
 			s.noteFailure(fmt.Errorf("%s has store %v, and --store-id is %v", o.feed.address.URL, theirs, store))
 			continue
 		}
-		places[cluster] = slices.Concat(places[cluster], o.feed.answer.Beside, []string{o.feed.address.URL})
+		listed := slices.Concat(o.feed.answer.Beside, o.feed.answer.Formerly)
+		places[cluster] = slices.Concat(places[cluster], listed, []string{o.feed.address.URL})
 		own := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool { return !peer.Overlap(places[cluster], []string{seed}) })
 		if 2*len(own) > len(seeds) {
 			return cluster, nil

@@ -93,6 +93,8 @@ type answer struct {
 	Appointment time.Duration `json:"Turn"`
 	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
 	Beside, Below []string
+	// Formerly has the URLs of the voters whose places those have taken.
+	Formerly []string `json:",omitempty"`
 }
 
 // sendsFile reports whether a feed that was accepted begins with a file.

@@ -226,6 +226,9 @@ func (s *Server) consider(from peer.Identity, req request) (*downstream, answer)
 		members, _, _ := s.Store.Members() // only a hint
 		for _, m := range members {
 			reply.Beside = append(reply.Beside, m.PeerURLs...)
+			for _, holder := range m.Formerly {
+				reply.Formerly = append(reply.Formerly, holder.PeerURLs...)
+			}
 		}
 	}
 	theirs := req.History

@@ -43,15 +43,17 @@ func (e *Examiner) examineSuspects(ctx context.Context) {
 	}
 }
 
-// Examine exchanges sides with whichever replica is at an address.
-func (e *Examiner) Examine(ctx context.Context, to peer.Address) {
+// Examine exchanges sides with whichever replica is at an address. It reports whether both have found no conflict.
+func (e *Examiner) Examine(ctx context.Context, to peer.Address) (fits bool) {
 	other, err := e.exchange(ctx, to, e.Side())
 	if err != nil {
-		return // whatever led here will do so again
+		return false // whatever led here will do so again
 	}
-	if own := e.Meet(other); own.Conflict && !other.Conflict {
+	own := e.Meet(other)
+	if own.Conflict && !other.Conflict {
 		_, _ = e.exchange(ctx, to, own) // or it hears at the next meeting
 	}
+	return !own.Conflict
 }
 
 // Confront acts on a conflict that an append or a file of that peer has shown.

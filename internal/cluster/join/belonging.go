@@ -74,7 +74,10 @@ func answersOf(cluster uint64, answers []answer) []answer {
 
 // evidenceFor weighs one of the answers of a survey.
 func (s situation) evidenceFor(a answer, survey []answer) evidence {
-	listed := func(m state.Member) bool { return m.Name != s.Name && peer.Overlap(s.founders()[m.Name], m.PeerURLs) }
+	named := func(h state.Holder) bool { return h.Name != s.Name && peer.Overlap(s.founders()[h.Name], h.PeerURLs) }
+	listed := func(m state.Member) bool { // an heir stands for those whose place it has
+		return named(state.Holder{Name: m.Name, PeerURLs: m.PeerURLs}) || slices.ContainsFunc(m.Formerly, named)
+	}
 	isPeer := listed(state.Member{Name: a.Name, PeerURLs: []string{a.url}}) || slices.ContainsFunc(Roster{Members: a.Members}.only(a.ID), listed)
 	listsPeers := slices.ContainsFunc(a.Members, listed)
 	switch {

@@ -19,7 +19,8 @@ import (
 // VetGrowth refuses a change that adds a voter, if that leaves members who could
 // found a cluster by themselves without a majority. It asks every member.
 func (s *starter) VetGrowth(ctx context.Context, change state.MemberChange) error {
-	if change.Kind != state.MemberAdd && change.Kind != state.MemberPromote {
+	adds := change.Kind == state.MemberAdd || change.Kind == state.MemberAddHeir
+	if !adds && change.Kind != state.MemberPromote {
 		return nil
 	}
 	self, err := s.nodeStatus()
@@ -28,10 +29,10 @@ func (s *starter) VetGrowth(ctx context.Context, change state.MemberChange) erro
 	}
 	members := renamed(self.Members, self.ID, self.Name)
 	after := slices.Clone(members)
-	if i := slices.IndexFunc(after, func(m state.Member) bool { return m.ID == change.ID }); i >= 0 {
-		after[i].Learner = false
-	} else if change.Kind == state.MemberAdd {
+	if adds {
 		after = append(after, change.Member)
+	} else if i := slices.IndexFunc(after, func(m state.Member) bool { return m.ID == change.ID }); i >= 0 {
+		after[i].Learner = false
 	}
 	if len(futureVoters(after)) == len(futureVoters(members)) {
 		return nil
@@ -123,7 +124,7 @@ func isMinority(founders []string, members []state.Member) bool {
 
 // futureVoters returns the members that vote, or will once they have caught up.
 func futureVoters(members []state.Member) []state.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return m.Learner && !m.WantsVote })
+	return slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool { return !m.MeantToVote() })
 }
 
 func isListed(members []state.Member, name string) bool {

@@ -32,14 +32,14 @@ type Outpost struct {
 	KeepsUpstream func(ctx context.Context)
 
 	*sentry
-	seeds []string
 }
 
-// NewOutpost returns an Outpost whose functions must be set before Run, and registers its call with the network.
-func NewOutpost(name string, peerURLs, seeds []string, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
-	o := &Outpost{sentry: newSentry(surveyor{Settings{Name: name, PeerURLs: peerURLs}, disk, network, logger}), seeds: seeds}
+// NewOutpost returns an Outpost whose functions must be set before Run, and registers its calls with the network.
+func NewOutpost(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
+	o := &Outpost{sentry: newSentry(surveyor{settings, disk, network, logger})}
 	if !disk.Partial() { // which can show that the store had data, but has none to found it from
 		network.HandleCall(peer.CallClaim, o.serveClaim)
+		network.HandleCall(peer.CallInvite, o.serveInvitation)
 	}
 	return o
 }
@@ -77,7 +77,7 @@ func (o *Outpost) voters() []state.Member {
 }
 
 func (o *Outpost) askVoters(ctx context.Context) []answer {
-	return o.survey(ctx, o.othersURLs(nil, o.latest(nil).voters(), []state.Member{{PeerURLs: o.seeds}}))
+	return o.survey(ctx, o.othersURLs(nil, o.latest(nil).voters(), []state.Member{{PeerURLs: o.Seeds}}))
 }
 
 // meet notes the store's token, that the cluster was alive, and at which address the disk follows it.

@@ -58,7 +58,7 @@ func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
 	return s.store.UpdateIdentity(func(id *datadir.Identity) {
 		*id = datadir.Identity{
 			Member: consent.Member, Cluster: consent.Cluster, Since: consent.Since,
-			Members: consent.Members, Admitted: consent.History,
+			Members: consent.Members, Admitted: consent.History, Reassigned: id.Reassigned,
 		}
 	})
 }

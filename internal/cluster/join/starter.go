@@ -200,7 +200,9 @@ func (s *starter) carryOut(ctx context.Context, d decision, now situation) error
 		return s.rejoin(ctx, d, now)
 	case stepFollow:
 		return cmp.Or(s.store.UpdateIdentity(func(id *datadir.Identity) {
-			*id = datadir.Identity{Member: id.Member, Cluster: d.cluster, Members: d.members[0].Members, ReadReplica: true}
+			member := id.Member
+			*id = s.BlankReadReplica(d.cluster, d.members[0].Members)
+			id.Member = member
 		}), ErrNewRole)
 	case stepYield:
 		successor := seed.Blank(now.disk)

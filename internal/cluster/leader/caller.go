@@ -49,7 +49,7 @@ type Caller struct {
 	Reads, TimesToLive, Renewals *route.Lane
 
 	opts    Options
-	spare   *spareVoter // nil on a member
+	relay   *relayVoter // nil on a member
 	relayed prometheus.Counter
 }
 
@@ -61,7 +61,7 @@ func NewCaller(life context.Context, o Options) *Caller {
 	}
 	c.Renewals = route.NewLane(c.renewalRelayDelay)
 	if o.ReadReplica {
-		c.spare = &spareVoter{store: o.Store, routes: o.Routes, network: o.Network}
+		c.relay = &relayVoter{store: o.Store, routes: o.Routes, network: o.Network}
 	} else {
 		c.Reads = route.NewLane(c.readRelayDelay)
 		c.TimesToLive = route.NewLane(c.readRelayDelay)
@@ -89,7 +89,7 @@ func (c *Caller) Header(pace batch.Pace) []byte {
 }
 
 // Call sends a body that starts with a Header. It marks one that a member sends to a relay.
-// A read replica is nobody's relay, so its calls cannot go in circles, and its spare voter has no cause to refuse them.
+// A read replica is nobody's relay, so its calls cannot go in circles, and its own relay has no cause to refuse them.
 func (c *Caller) Call(ctx context.Context, to peer.Address, method peer.Method, body []byte) ([]byte, error) {
 	if route.Relayed(ctx) {
 		if c.relayed.Inc(); !c.opts.ReadReplica {

@@ -17,18 +17,18 @@ func (c *Caller) relays() []route.Relay {
 	switch {
 	case c.opts.Verdict().ForCall(health.Data) == health.Redirect:
 		return nil
-	case c.spare != nil:
-		return c.spare.relays()
+	case c.relay != nil:
+		return c.relay.relays()
 	}
 	return c.opts.Health.Relays()
 }
 
 // KeepRelayOpen has a read replica hold a connection to its relay. It waits for no peer.
-func (c *Caller) KeepRelayOpen() { c.spare.keepOpen() }
+func (c *Caller) KeepRelayOpen() { c.relay.keepOpen() }
 
-// A spareVoter is a read replica's relay: a voter that is not on its way to the leader. The connection
+// A relayVoter is a read replica's relay: a voter that is not on its way to the leader. The connection
 // is opened while keep-alives pass, since at a distance a lease would not outlast the dial.
-type spareVoter struct {
+type relayVoter struct {
 	store   *store.Store
 	routes  *route.Table
 	network *peer.Network
@@ -37,23 +37,24 @@ type spareVoter struct {
 	voter    atomic.Pointer[peer.Address]
 }
 
-func (s *spareVoter) relays() []route.Relay {
+func (s *relayVoter) relays() []route.Relay {
 	if voter := s.voter.Load(); voter != nil {
 		return []route.Relay{{Address: *voter}}
 	}
 	return nil
 }
 
-func (s *spareVoter) keepOpen() {
+func (s *relayVoter) keepOpen() {
 	way, _ := s.routes.Get()
 	last := s.chosenAt.Load()
-	if way.Upstream.URL != "" && (last == nil || time.Since(*last) >= spareInterval) && s.chosenAt.CompareAndSwap(last, new(time.Now())) {
+	due := last == nil || time.Since(*last) >= relayInterval
+	if way.Upstream.URL != "" && due && s.chosenAt.CompareAndSwap(last, new(time.Now())) {
 		s.choose(way)
 	}
 }
 
 // choose spreads the read replicas over the followers, and takes the leader only if no follower is left.
-func (s *spareVoter) choose(way route.Route) {
+func (s *relayVoter) choose(way route.Route) {
 	voters, _, _ := s.store.Members() // an unreadable file names none
 	voters = slices.DeleteFunc(slices.Clone(voters), func(m state.Member) bool {
 		return m.Learner || len(m.PeerURLs) == 0 || m.ID == way.Upstream.Member || m.ID == way.Voter.Member

@@ -13,8 +13,8 @@ const (
 	leastRenewalRelayDelay = 300 * time.Millisecond
 	// congestedRelayDelay replaces both while most voters are late, since a second call would only add to the load.
 	congestedRelayDelay = 2 * time.Second
-	// spareInterval is how often a read replica that renews leases chooses its spare voter again.
-	spareInterval = time.Second
+	// relayInterval is how often a read replica that renews leases chooses its own relay again.
+	relayInterval = time.Second
 	// syncsInACommit allows for the sync that is running, the commit's own, and one to spare.
 	syncsInACommit = 3
 	// tripsWithMove allows a read replica a commit, and a move to another upstream in the middle of it.

@@ -24,7 +24,7 @@ var errUnsettled = status.Error(codes.Unavailable, "swapline: a majority has yet
 
 // A Changer takes changes of members to the leader.
 type Changer struct {
-	// Self has this replica's name and URLs, as its settings give them.
+	// Self has this replica's name, zone and URLs, as its settings give them.
 	Self   state.Member
 	Store  *store.Store
 	Peers  Peers
@@ -127,7 +127,8 @@ func (c *Changer) Drain(ctx context.Context) {
 	wait.Sleep(ctx, farewellPause)
 }
 
-// Publish is the chore that keeps this member's name and client URLs on record, and says when it has arrived after a move.
+// Publish is the chore that keeps this member's name, zone and client URLs on record,
+// and says when it has arrived after a move.
 func (c *Changer) Publish(ctx context.Context) error {
 	members, _, err := c.Store.Members()
 	id := c.Store.Identity().Member
@@ -136,10 +137,13 @@ func (c *Changer) Publish(ctx context.Context) error {
 		return err
 	}
 	listed, self := members[i], state.Member{Name: c.Self.Name, ClientURLs: c.Self.ClientURLs}
+	if c.Store.Version() >= state.ReplacementsSince {
+		self.Zone = c.Self.Zone
+	}
 	elsewhere := func(url string) bool { return !peer.Overlap(c.Self.PeerURLs, []string{url}) }
 	if listed.Moved != 0 && !slices.ContainsFunc(listed.PeerURLs, elsewhere) {
 		self.PeerURLs = listed.PeerURLs
-	} else if listed.Name == self.Name && slices.Equal(listed.ClientURLs, self.ClientURLs) {
+	} else if listed.Name == self.Name && listed.Zone == self.Zone && slices.Equal(listed.ClientURLs, self.ClientURLs) {
 		return nil
 	}
 	_, err = c.Change(ctx, state.Server, state.MemberChange{Kind: state.MemberPublish, ID: id, Member: self})

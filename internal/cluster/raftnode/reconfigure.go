@@ -74,7 +74,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.links.setMembers(members, index)
 	switch own := membership(members, n.id, n.PeerURLs, n.Region != ""); own {
 	case replyWelcome:
-	case replyRemoved: // it may be the only one that knows (see commits.go)
+	case replyRemoved, replySucceeded: // it may be the only one that knows (see commits.go)
 		n.Logger.Info("this member has been removed, and stops once another has saved that")
 		return
 	default:

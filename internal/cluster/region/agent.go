@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/role"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
@@ -32,7 +32,7 @@ import (
 
 // Options configures an Agent.
 type Options struct {
-	// Region is empty for a replica that never changes its role.
+	// Region is empty for a replica that takes no part in a switch.
 	Name, Region string
 	PeerURLs     []string
 	// Fellows has the peer URLs of this region's replicas by name, as the settings list them.
@@ -40,9 +40,9 @@ type Options struct {
 
 	Store   *store.Store
 	Network *peer.Network
-	// A member has a Node, and a read replica an Outpost.
-	Node    *raftnode.Node
-	Outpost *join.Outpost
+	// Node is nil on a read replica.
+	Node *raftnode.Node
+	Role *role.Switch
 	// Working reports whether this replica hears a leader that has a majority, or an upstream that does.
 	Working func() bool
 	// Commit returns once this replica has applied a command.
@@ -55,7 +55,6 @@ type Options struct {
 // An Agent is one replica's part in all this.
 type Agent struct {
 	Options
-	role role
 	// worked is when Working last held.
 	worked atomic.Pointer[time.Time]
 	// reachesStandby is what a member's last patrol found.
@@ -67,9 +66,8 @@ type Agent struct {
 
 // New registers the agent's calls with the network.
 func New(o Options) *Agent {
-	a := &Agent{Options: o, role: newRole(), diskTrials: make(chan chan<- error)}
+	a := &Agent{Options: o, diskTrials: make(chan chan<- error)}
 	o.Network.HandleCall(peer.CallRegionCard, a.serveCard)
-	o.Network.HandleCall(peer.CallRetire, a.serveRetire)
 	o.Network.HandleCall(peer.CallPledge, a.servePledge)
 	o.Network.AnswerAsSuccessor(func() bool { return len(o.Store.Identity().Regions.Takeovers) > 0 })
 	return a
@@ -102,12 +100,9 @@ func (a *Agent) Run(ctx context.Context) {
 				a.Stop(why)
 			}
 		}
-		switch {
-		case a.Node != nil:
+		if a.Node != nil {
 			a.Node.Succession.IgnorePriorities(a.known().Switching) // they could send the lead back to the old primary
 			err = errors.Join(err, leader.step(ctx))
-		case working && a.Region != "":
-			err = errors.Join(err, a.enlist(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			complaints.Do(func() { a.Logger.Warn("a step between regions failed, and will be tried again", "error", err) })

@@ -68,7 +68,7 @@ func (o operator) pledgeAll(ctx context.Context, order seed.Promotion) error {
 		if accepted, err := seed.Pledge(o.Store, order); err != nil {
 			return err
 		} else if !accepted {
-			defer o.role.reopen()
+			defer o.Role.Reopen()
 		}
 	}
 	var calls errgroup.Group
@@ -96,7 +96,7 @@ func (a *Agent) servePledge(_ context.Context, _ peer.Identity, body []byte) ([]
 	}
 	accepted, err := seed.Pledge(a.Store, order)
 	if err == nil && !accepted {
-		a.role.reopen()
+		a.Role.Reopen()
 	}
 	return nil, err
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/cluster/role"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -40,7 +41,7 @@ type position struct {
 // A replica closes its ports to change its role, so neither region's last replica changes until another of that region serves.
 func (p position) next() (move, state.Member) {
 	inside := those(p.members, func(m state.Member) bool { return lists(p.primary.Replicas, m.PeerURLs) })
-	outside := those(p.members, func(m state.Member) bool { return meantToVote(m) && !state.Lists(inside, m.ID) })
+	outside := those(p.members, func(m state.Member) bool { return m.MeantToVote() && !state.Lists(inside, m.ID) })
 	missing := those(p.primary.Replicas, func(m state.Member) bool { return !lists(inside, m.PeerURLs) })
 	ready := those(inside, func(m state.Member) bool { return !m.Learner && (m.ID == p.leader || p.fit(m.ID)) })
 	switch {
@@ -59,12 +60,10 @@ func (p position) next() (move, state.Member) {
 	return moveWait, state.Member{}
 }
 
-func meantToVote(m state.Member) bool { return !m.Learner || m.WantsVote }
-
 // replicasOf returns the voters as a region lists them.
 func replicasOf(members []state.Member) (replicas []state.Member) {
 	for _, m := range members {
-		if meantToVote(m) && m.Name != "" {
+		if m.MeantToVote() && m.Name != "" {
 			replicas = append(replicas, state.Member{Name: m.Name, PeerURLs: m.PeerURLs})
 		}
 	}
@@ -139,7 +138,7 @@ func (s *switcher) trackVoters(ctx context.Context, regions state.Regions, membe
 
 // change is never forwarded, so a leader that was deposed cannot act on an old record.
 func (s *switcher) change(ctx context.Context, change state.MemberChange) error {
-	ctx, cancel := context.WithTimeout(ctx, s.Network.Stretch(peer.Address{}, removalTimeout, 0))
+	ctx, cancel := context.WithTimeout(ctx, s.Network.Stretch(peer.Address{}, role.RemovalTimeout, 0))
 	defer cancel()
 	_, err := s.Node.ChangeMembers(ctx, state.ChangeMembers(state.Server, change))
 	return err
@@ -147,9 +146,7 @@ func (s *switcher) change(ctx context.Context, change state.MemberChange) error 
 
 // retire has a member send its clients away, removes it, and waits for it to serve as a read replica.
 func (s *switcher) retire(ctx context.Context, m state.Member) error {
-	draining, cancel := context.WithTimeout(ctx, drainTimeout)
-	defer cancel()
-	_, silence := s.Network.Call(draining, peer.Address{URL: m.PeerURLs[0], Member: m.ID}, peer.CallRetire, nil)
+	silence := s.Role.Retire(ctx, m)
 	if now, err := s.recorded(); err != nil || now.Serial != s.serial {
 		return err
 	}

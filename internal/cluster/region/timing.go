@@ -30,17 +30,10 @@ const (
 	pledgeTimeout = 20 * time.Second
 )
 
-// For role.go.
-const (
-	// removalTimeout is how long a member that has sent its clients away waits to be removed, before it serves again.
-	removalTimeout = 5 * time.Second
-)
-
 // For switch.go.
 const (
 	// Replicas change their roles one at a time, so that each region's clients always have the others. These bound the wait for one.
 	voteTimeout   = 10 * time.Second
-	drainTimeout  = 30 * time.Second
 	returnTimeout = 5 * time.Second
 )
 

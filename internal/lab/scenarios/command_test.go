@@ -3,8 +3,10 @@
 package scenarios
 
 import (
+	"fmt"
 	"os/exec"
 	"regexp"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -15,6 +17,19 @@ import (
 func (s *stage) command(n *node, args ...string) (string, error) {
 	output, err := exec.CommandContext(s.within(patience), clustertest.Binary(s.t), append(args, "--endpoints", n.ClientURL)...).CombinedOutput()
 	return string(output), err
+}
+
+// awaitCommand repeats a command until it prints these words, and returns its last error.
+func (s *stage) awaitCommand(n *node, words string, args ...string) (err error) {
+	s.t.Helper()
+	s.eventually(fmt.Sprintf("swapline %v says %q", args, words), func() error {
+		var output string
+		if output, err = s.command(n, args...); !strings.Contains(output, words) {
+			return fmt.Errorf("it says: %s", output)
+		}
+		return nil
+	})
+	return err
 }
 
 // matches requires text to have every pattern.

@@ -190,9 +190,9 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 	client.SetEndpoints(s.Node(3).ClientURL, s.Node(6).ClientURL)
 	crashed := s.Node(3).ClientURL
 	port := strings.LastIndex(crashed, ":") + 1
-	expect(s.Node(6).ClientURL, crashed[:port]+"0"+crashed[port:]) // as a spare
+	expect(s.Node(6).ClientURL, crashed[:port]+"0"+crashed[port:]) // as a fallback
 
-	for range 10 { // none goes to the spare
+	for range 10 { // none goes to the fallback
 		_, err := client.Put(s.within(requestTimeout), "k", "v")
 		s.must(err)
 	}

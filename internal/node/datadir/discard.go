@@ -103,7 +103,7 @@ func (d *Dir) release(disk Disk, cluster uint64, history epoch.History) error {
 // that was founded from the same data: a read replica's disk may then be the last copy.
 func (d Disk) supersededBy(cluster uint64, history epoch.History) bool {
 	id, _ := d.Identity() // either part may be missing or damaged
-	if id.Keep || id.Dispute != nil {
+	if id.Keep || id.Witness || id.Dispute != nil {
 		return false
 	}
 	fileCluster, own, _ := d.History()

@@ -43,6 +43,8 @@ type Identity struct {
 	Met Meeting `json:",omitzero"`
 	// ReadReplica marks a disk that is outside raft.
 	ReadReplica bool `json:",omitempty"`
+	// Reassigned is set while a replacement has given the disk another role than its settings say.
+	Reassigned bool `json:",omitempty"`
 	// Listing is the ID under which the store lists a read replica. It passes to the next disk of the same directory.
 	Listing uint64 `json:",omitempty"`
 	// WasMember is set until a member that has become one has dropped what it does not know to be committed.
@@ -57,6 +59,9 @@ type Identity struct {
 	Converted Conversions `json:",omitzero"`
 	// Keep marks a disk that only an operator may delete, once it is set aside.
 	Keep bool `json:",omitempty"`
+	// Witness is Keep for the disk of a voter that was replaced in its absence.
+	// The cluster has gone on with the same history.
+	Witness bool `json:",omitempty"`
 	// Admitted is what the leader that let this disk in had committed. It is kept until the disk has a file.
 	Admitted epoch.History `json:",omitzero"`
 	// GivenUp is set on a kept disk whose history an operator has given up.

@@ -14,6 +14,8 @@ type Doubt struct {
 	Reason string
 	// Keep spares the disk's files until an operator deletes them.
 	Keep bool
+	// Witness is Keep for a disk whose history has not been lost, so that its clients' watches can resume.
+	Witness bool
 	// Successor, if set, is the identity that the next disk starts with.
 	Successor *datadir.Identity
 	// Marks stay with a disk that an operator has given up.
@@ -39,7 +41,7 @@ func Doubted(err error) bool {
 // SetAside disowns the live disk, which must be closed, because of cause.
 func SetAside(dir *datadir.Dir, cause error) error {
 	doubt, ok := errors.AsType[*Doubt](cause)
-	if ok && doubt.Keep {
+	if ok && (doubt.Keep || doubt.Witness) {
 		if err := markKept(dir.Live(), doubt); err != nil {
 			return err
 		}
@@ -55,7 +57,7 @@ func markKept(disk datadir.Disk, doubt *Doubt) error {
 	if err != nil {
 		return err
 	}
-	id.Keep = true
+	id.Keep, id.Witness = doubt.Keep, doubt.Witness
 	if doubt.forked {
 		id.GivenUp, id.Marks = true, doubt.Marks
 	}

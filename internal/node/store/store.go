@@ -187,8 +187,9 @@ func (s *Store) baptize(readReplica bool) error {
 		return err
 	}
 	former, _ := s.Dir.Doubted().Identity() // there is usually none
+	_, assigned := s.Dir.AssignedRole()
 	return s.UpdateIdentity(func(id *datadir.Identity) {
-		id.Member, id.ReadReplica = datadir.NewID(), readReplica
+		id.Member, id.ReadReplica, id.Reassigned = datadir.NewID(), readReplica, assigned
 		if readReplica {
 			id.Listing = cmp.Or(former.Listing, former.Member, id.Member)
 		}

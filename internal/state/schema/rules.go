@@ -69,6 +69,8 @@ type Rules struct {
 	OutsideNames bool
 	// Differences: a value may be stored as a difference from a base.
 	Differences bool
+	// Replacements: a member has a zone, and can be the heir of another.
+	Replacements bool
 }
 
 // RulesOf returns the rules by which the entry after r's last applies.
@@ -104,5 +106,6 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		OutsideNames:    version >= compat.Sixth,
 		FreeDeletedKeys: version >= compat.Sixth,
 		Differences:     version >= compat.Sixth,
+		Replacements:    version >= compat.Sixth,
 	}, nil
 }

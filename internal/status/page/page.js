@@ -96,7 +96,7 @@ function transferCell({ transfer }) {
 }
 
 function replicaRow(r) {
-  const who = [cell("", r.name), cell("faint", r.id), cell({ leader: "good", unreachable: "bad" }[r.role] ?? "", r.partial ? "partial replica" : r.role), cell("", r.zone ?? "–")];
+  const who = [cell("", r.name), cell("faint", r.id), cell({ leader: "good", unreachable: "bad" }[r.role] ?? "", r.partial ? "partial replica" : r.spare ? "spare" : r.role), cell("", r.zone ?? "–")];
   if (r.role === "unreachable" || r.unasked) return html("tr", {}, ...who, html("td", { colspan: 8 }));
   const figures = [...[r.term, r.applied, r.lag, r.revision].map(count), size(r.fileBytes), size(r.inUseBytes), r.rate === undefined ? "–" : count(r.rate)];
   return html("tr", {}, ...who, ...figures.map((figure) => cell("number", figure)), transferCell(r));

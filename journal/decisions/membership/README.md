@@ -19,3 +19,4 @@ Which store, history and members a disk belongs to.
 | [prove-or-wait-for-everyone](prove-or-wait-for-everyone.md) | Prove, or wait for everyone | current |
 | [two-counters](two-counters.md) | Two counters: one proves, and one lasts | current |
 | [listing-replaced-clusters](listing-replaced-clusters.md) | Each cluster lists those that it replaces | current |
+| [replacing-a-voter](replacing-a-voter.md) | A read replica takes a voter's place, by command or as a spare | current |

@@ -20,6 +20,7 @@ const (
 	UncommittedEndsAreCompared
 	ALeaderKeepsALowerCommit
 	ADeposedLeaderIsCompared
+	AReplacedVoterLeavesUntested
 
 	// Rule 3.
 	MarksAreNotSynced

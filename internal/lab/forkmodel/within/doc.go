@@ -11,6 +11,7 @@
 //     sender's crash or revert, but no other message is delayed.
 //   - A change of voters counts once it is in a log. The server counts it once it is applied, so it must also
 //     allow for a change that may have committed.
+//   - A replacement is any two changes of voters, and a spare any replica that does not vote. It may act at any time.
 //   - A revert gives a replica any log that has ever existed, with all of its commits known or none.
 //   - A disk that is set aside never votes again, and shows no conflict.
 //   - Digests never collide and are never dropped. States are told apart by 64-bit hashes.

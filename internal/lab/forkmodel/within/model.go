@@ -12,8 +12,10 @@ type Scenario struct {
 	Replicas, Voters int
 	// ReadReplica makes the last replica one, which never votes and is never reverted.
 	ReadReplica bool
-	Reverts     []Revert
-	Budget      Budget
+	// Replacements has a voter that was removed start again on a new disk once it hears of that.
+	Replacements bool
+	Reverts      []Revert
+	Budget       Budget
 }
 
 // A model is one scenario, with at most one planted bug.

@@ -143,6 +143,19 @@ func (m *model) meet(s *state, i, j int) bool {
 	return false
 }
 
+// leave has a replaced voter keep its disk where no replica looks,
+// unless its history conflicts with the one that refuses it.
+func (m *model) leave(s *state, old, by int) {
+	if m.bug != AReplacedVoterLeavesUntested && !m.meet(s, old, by) {
+		return
+	}
+	r := &s.replicas[old]
+	if s.diverge(r.commit, s.replicas[by].commit) {
+		m.fail(checkKept)
+	}
+	*r = replica{setAside: true, marks: r.marks, dropped: r.dropped}
+}
+
 func (m *model) passMarks(a, b *replica) {
 	if m.bug != MarksAreNotPassedOn {
 		a.marks |= b.marks

@@ -126,6 +126,12 @@ func (s *state) newestCommit(log entryID) entryID {
 
 func (s *state) votersOf(i int) group { return s.tree[s.replicas[i].last].voters }
 
+// wasReplaced reports whether a replica takes itself for a voter, and another has committed that it is none.
+func (s *state) wasReplaced(i, by int) bool {
+	own, theirs := &s.tree[s.replicas[i].commit], &s.tree[s.replicas[by].commit]
+	return !s.replicas[i].setAside && own.voters.has(i) && !theirs.voters.has(i) && s.tree[root].voters.has(i)
+}
+
 func (s *state) those(holds func(*replica) bool) (found group) {
 	for i := range s.replicas {
 		if holds(&s.replicas[i]) {

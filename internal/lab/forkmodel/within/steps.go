@@ -13,6 +13,7 @@ const (
 	meets
 	takesWrite
 	changesVoters
+	hearsOfItsHeir
 	isChosen
 	crashes
 	reboots
@@ -31,14 +32,15 @@ type step struct {
 
 func (p step) String() string {
 	return [...]string{
-		isElected:     fmt.Sprintf("%d is elected by %05b", p.replica, p.group),
-		sendsLog:      fmt.Sprintf("%d sends its log to %d", p.replica, p.other),
-		meets:         fmt.Sprintf("%d meets %d", p.replica, p.other),
-		takesWrite:    fmt.Sprintf("%d takes a write", p.replica),
-		changesVoters: fmt.Sprintf("%d sets the voters to %05b", p.replica, p.group),
-		isChosen:      fmt.Sprintf("an operator chooses %d", p.replica),
-		crashes:       fmt.Sprintf("%d crashes", p.replica),
-		reboots:       fmt.Sprintf("%d reboots", p.replica),
+		isElected:      fmt.Sprintf("%d is elected by %05b", p.replica, p.group),
+		sendsLog:       fmt.Sprintf("%d sends its log to %d", p.replica, p.other),
+		meets:          fmt.Sprintf("%d meets %d", p.replica, p.other),
+		takesWrite:     fmt.Sprintf("%d takes a write", p.replica),
+		changesVoters:  fmt.Sprintf("%d sets the voters to %05b", p.replica, p.group),
+		hearsOfItsHeir: fmt.Sprintf("%d hears from %d that it was replaced", p.replica, p.other),
+		isChosen:       fmt.Sprintf("an operator chooses %d", p.replica),
+		crashes:        fmt.Sprintf("%d crashes", p.replica),
+		reboots:        fmt.Sprintf("%d reboots", p.replica),
 		isReverted: fmt.Sprintf("%d is reverted to entry %d with commit %d, and its counter %v",
 			p.replica, p.last, p.commit, p.revert),
 		networkHeals: "the network heals",
@@ -115,6 +117,10 @@ func (t *stepper) messages(i int) {
 		if j < i && !t.from.healed {
 			t.meet(t.begin(), i, j)
 			t.done(step{verb: meets, replica: i, other: j})
+		}
+		if t.Replacements && t.from.wasReplaced(i, j) {
+			t.leave(t.begin(), i, j)
+			t.done(step{verb: hearsOfItsHeir, replica: i, other: j})
 		}
 	}
 }

@@ -23,6 +23,11 @@ func (s Scenario) withSpares(n int) Scenario {
 	return s
 }
 
+func (s Scenario) withReplacements() Scenario {
+	s.Replacements = true
+	return s.withSpares(1)
+}
+
 func (s Scenario) withReadReplica() Scenario {
 	s.Replicas++
 	s.ReadReplica = true
@@ -39,6 +44,8 @@ var full = map[string]Scenario{
 	"grow": voters(1, anyRevert,
 		Budget{Elections: 1, Writes: 1, Changes: 2, Choices: 1, Restarts: 1, Reverts: 1}).withSpares(2),
 	"replace": voters(3, withReboot, Budget{Elections: 1, Changes: 2, Reverts: 2}).withSpares(1),
+	"spare":   voters(3, anyRevert, Budget{Elections: 1, Writes: 1, Changes: 2, Reverts: 1}).withReplacements(),
+	"witness": voters(3, withMemory, Budget{Writes: 1, Changes: 2, Choices: 1, Reverts: 1}).withReplacements(),
 	"change":  voters(3, unseenReverts, Budget{Elections: 1, Changes: 1, Choices: 1, Reverts: 2}).withSpares(1),
 	"twice": voters(1, unseenReverts,
 		Budget{Elections: 1, Writes: 3, Choices: 2, Reverts: 2}).withSpares(1).withReadReplica(),
@@ -52,6 +59,7 @@ var quick = map[string]Scenario{
 	"five":      voters(5, withReboot, Budget{Elections: 1, Writes: 1, Reverts: 2}),
 	"reader":    voters(3, withMemory, Budget{Writes: 2, Reverts: 1}).withReadReplica(),
 	"grow":      voters(1, withMemory, Budget{Writes: 1, Changes: 2, Reverts: 1}).withSpares(2),
+	"spare":     voters(3, withMemory, Budget{Writes: 1, Changes: 1, Reverts: 1}).withReplacements(),
 	"twice":     voters(1, withMemory, Budget{Writes: 3, Choices: 2, Reverts: 2}).withReadReplica(),
 }
 
@@ -79,6 +87,7 @@ func TestEachPlantedBugBreaksACheck(t *testing.T) {
 		"uncommitted ends are compared":        {UncommittedEndsAreCompared, "elections", checkQuiet},
 		"a leader keeps a lower commit":        {ALeaderKeepsALowerCommit, "memory", checkInReach},
 		"a deposed leader is compared":         {ADeposedLeaderIsCompared, "elections", checkQuiet},
+		"a replaced voter leaves untested":     {AReplacedVoterLeavesUntested, "spare", checkKept},
 		"marks are not synced":                 {MarksAreNotSynced, "memory", checkSpread},
 		"marks are not passed on":              {MarksAreNotPassedOn, "reader", checkSpread},
 		"the younger history gives way":        {TheYoungerHistoryGivesWay, "grow", checkKept},

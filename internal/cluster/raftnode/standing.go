@@ -1,0 +1,41 @@
+package raftnode
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/state"
+)
+
+// A Standing is what this node knows of one member, which may be itself.
+type Standing struct {
+	state.Member
+	// Heard is set while its reports arrive here, and HeardByPeer while they arrive at another member.
+	Heard, HeardByPeer bool
+	Proven, Fit        bool
+	// CaughtUp is set by a leader, for a learner that it could promote.
+	CaughtUp bool
+}
+
+// Standings returns those of all members, or none while raft does not run.
+func (n *Node) Standings() (all []Standing) {
+	reports := n.peers.recent(health.ReportLifetime)
+	n.drive(func() {
+		leads := n.raft.BasicStatus().RaftState == raft.StateLeader
+		for _, m := range n.members {
+			report, heard := reports[m.ID]
+			s := Standing{Member: m, Heard: heard, Proven: heard && !report.Unproven, Fit: n.Health.IsFit(m.ID)}
+			if m.ID == n.id {
+				s.Heard, s.Proven, s.Fit = true, n.Proven(), n.Health.Fit() && !n.Health.Leaving()
+			}
+			for id, other := range reports {
+				if !m.Learner && id != m.ID && other.Unheard&health.SetOf(m.ID, n.voters) == 0 {
+					s.HeardByPeer = true
+				}
+			}
+			s.CaughtUp = leads && m.Learner && n.changes.fitToVote(m)
+			all = append(all, s)
+		}
+	})
+	return all
+}

@@ -1,0 +1,364 @@
+//go:build !race
+
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/torture"
+)
+
+func (o operator) require(holds bool, format string, details ...any) {
+	if !holds {
+		o.must(fmt.Errorf(format, details...))
+	}
+}
+
+// startHeir returns a read replica that has caught up.
+func (o operator) startHeir(zone string, after time.Duration) *machine {
+	m := o.newHeir(zone, after)
+	o.start(m)
+	o.read(o.write(m), m)
+	return m
+}
+
+// installInZones gives each voter one of these zones.
+func (o operator) installInZones(zones ...string) {
+	for i, m := range o.voters() {
+		m.config.Place.Zone = zones[i]
+	}
+	o.install(torture.Load{})
+}
+
+// awaitNews waits until `swapline status` has these words about a machine.
+func (o operator) awaitNews(m *machine, words string) {
+	o.await(m, fmt.Sprintf("say %q", words), func(context.Context) error {
+		if news := m.process.Load().replica.Load().Replacements().News(); !strings.Contains(news, words) {
+			return fmt.Errorf("it says %q", news)
+		}
+		return nil
+	})
+}
+
+// requireMembers requires that exactly these machines are members, and that all vote.
+func (o operator) requireMembers(want ...*machine) {
+	found, allVote := o.listed(want[0], want...)
+	members := o.members(want[0])
+	o.require(allVote && len(found) == len(want) && len(members) == len(want), "the members are %v", members)
+}
+
+func (o operator) kept(m *machine) float64 {
+	metrics, err := m.Metrics(o.ctx)
+	o.must(err)
+	return metrics["swapline_kept_directories"]
+}
+
+func (o operator) requireKept(m *machine, saved marker) {
+	o.await(m, "keep its disk", func(context.Context) error {
+		if o.kept(m) == 0 || !m.disk.holds(saved.value()) {
+			return errors.New("kept/ lacks it")
+		}
+		return nil
+	})
+}
+
+// No setting names a voter in the end. Each machine must still find the store, with its disk or an empty one.
+//
+// Promises: replace-1, replace-2.
+func TestEveryMachineRestartsWithItsOldSettingsAfterAllVotersAreReplaced(t *testing.T) {
+	for _, storeID := range []bool{true, false} {
+		t.Run(fmt.Sprint("storeID=", storeID), func(t *testing.T) {
+			playStory(t, 0, func(o operator) {
+				o.Init = storeID
+				if !storeID {
+					o.storeID = 0
+					for _, m := range o.machines {
+						m.config.StoreID = 0
+					}
+				}
+				o.install(torture.Load{})
+				voters := slices.Clone(o.voters())
+				emptyEachInTurn := func() {
+					for _, m := range voters {
+						saved := o.write(m)
+						o.wipe(m)
+						o.start(m)
+						o.awaitProven(m)
+						o.read(saved, m)
+					}
+				}
+				for i, old := range o.voters() {
+					heir := o.startHeir("", 0)
+					o.crash(old)
+					o.replace(heir, old, heir)
+					o.replace(heir, old, heir)
+					o.require(o.installs(heir) == 0, "%s has fetched a file to become a voter", heir.name)
+					voters[i] = heir
+					o.requireMembers(voters...)
+					emptyEachInTurn()
+				}
+				saved := o.write(voters[0])
+				o.reboot(voters...)
+				o.start(voters...)
+				o.read(saved, voters...)
+				o.requireMembers(voters...)
+			})
+		})
+	}
+}
+
+// Promises: replace-1.
+func TestASoleVoterPassesItsPlaceOnAndTakesItBackWithNoTransfer(t *testing.T) {
+	playSeeded(t, 1, 1, 0, func(o operator) {
+		o.install(torture.Load{})
+		old, heir := o.machines[0], o.startHeir("", 0)
+		for range 2 {
+			o.replace(heir, old, heir)
+			o.requireMembers(heir)
+			o.awaitReadReplica(old, o.write(heir))
+			o.require(o.installs(old)+o.installs(heir) == 0 && o.kept(old) == 0, "a disk was given up")
+			old, heir = heir, old
+		}
+	})
+}
+
+// Promises: replace-2, replace-4.
+func TestAReplacedVoterReturnsAsAReadReplicaAndKeepsItsDisk(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		old, heir := o.machines[2], o.startHeir("", spareAfter)
+		old.config.SpareAfter = spareAfter
+		before := o.write(old)
+		time.Sleep(spareAfter) // for its file to be flushed
+		o.crash(old)
+		o.awaitHeir(o.machines[0], old, heir)
+		missed := o.write(heir)
+		o.start(old)
+		o.awaitReadReplica(old, missed)
+		resumed, err := o.watchMarkers(o.ctx, old, missed.revision).Recv()
+		o.require(len(resumed.GetEvents()) == 1, "a watch that resumes there gets %v, %v", resumed, err)
+		o.requireKept(old, before)
+		o.restart(old)
+		o.awaitReadReplica(old, o.write(heir))
+		o.wipe(old)
+		o.start(old)
+		o.awaitReadReplica(old, o.write(heir))
+
+		o.crash(o.machines[0])
+		o.awaitHeir(heir, o.machines[0], old)
+		o.requireMembers(old, heir, o.machines[1])
+	})
+}
+
+// Promises: replace-3.
+func TestSparesReplaceADarkZoneInTurnUntilAnotherZoneWouldHaveAMajority(t *testing.T) {
+	playSeeded(t, 1, 5, 0, func(o operator) {
+		o.installInZones("a", "a", "b", "b", "c")
+		inB, inC, alsoInC := o.startHeir("b", spareAfter), o.startHeir("c", spareAfter), o.startHeir("c", spareAfter)
+		dark, rest := o.machines[:2], o.machines[2:]
+		o.crash(dark...)
+		o.crash(rest[0]) // a voter that restarts has never heard of the dark ones' zones
+		o.start(rest[0])
+		o.makeLeader(rest[0], rest)
+		o.awaitNews(inB, "half the voters")
+		time.Sleep(4 * spareAfter)
+		o.awaitNews(alsoInC, "half the voters")
+		left, _ := o.listed(rest[0], dark...)
+		o.require(len(left) == 1, "%d of the dark voters are left", len(left))
+		o.requireMembers(slices.Concat(rest, left, []*machine{inC})...)
+
+		inA := o.startHeir("a", spareAfter)
+		o.awaitHeir(rest[0], left[0], inA)
+	})
+}
+
+// Promises: replace-3.
+func TestTheSpareOfTheSameZoneActsAndNoSoonerThanItsTime(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.installInZones("a", "b", "c")
+		elsewhere, near := o.startHeir("d", spareAfter), o.startHeir("c", spareAfter)
+		a, b, lost := o.machines[0], o.machines[1], o.machines[2]
+
+		o.makeLeader(a, o.voters())
+		o.connect([]*machine{a}, []*machine{lost}, cluster.Link{Cut: cluster.BlackHole})
+		time.Sleep(4 * spareAfter) // the other voter still hears it
+		o.requireMembers(a, b, lost)
+		o.connect([]*machine{a}, []*machine{lost}, cluster.Link{})
+
+		o.crash(lost)
+		time.Sleep(spareAfter)
+		o.awaitNews(near, "is silent")
+		o.requireMembers(a, b, lost)
+		o.require(o.awaitHeir(a, lost, elsewhere, near) == near, "the spare of another zone was chosen")
+	})
+}
+
+// beginSlowSpare returns a spare that has been chosen, and will take long to become a learner.
+func (o operator) beginSlowSpare(lost *machine) *machine {
+	spare := o.startHeir("", spareAfter)
+	spare.openTime.Store(int64(3 * spareAfter))
+	o.crash(lost)
+	o.await(spare, "be chosen", func(context.Context) error {
+		if found, _ := o.listed(o.machines[0], spare); len(found) == 0 {
+			return errors.New("it is no member")
+		}
+		return nil
+	})
+	return spare
+}
+
+// Promises: replace-3.
+func TestAVoterThatReturnsBeforeItsSpareHasCaughtUpKeepsItsPlace(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		lost := o.machines[2]
+		id := o.votingID(lost)
+		spare := o.beginSlowSpare(lost)
+		time.Sleep(2 * time.Second)
+		o.start(lost)
+		o.awaitReadReplica(spare, o.write(lost))
+		time.Sleep(8 * spareAfter)
+		o.awaitReadReplica(spare, o.write(lost))
+		o.requireMembers(o.machines...)
+		o.require(o.votingID(lost) == id, "the voter has a new ID")
+	})
+}
+
+// Promises: replace-3.
+func TestAnotherSpareOrAnOperatorTakesOverFromASpareThatDies(t *testing.T) {
+	for name, after := range map[string]time.Duration{"spare": spareAfter, "operator": 0} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, 0, func(o operator) {
+				o.install(torture.Load{})
+				at, lost := o.machines[0], o.machines[2]
+				first := o.beginSlowSpare(lost)
+				time.Sleep(2 * time.Second)
+				o.crash(first)
+				second := o.startHeir("", after)
+				if after == 0 {
+					o.replace(at, lost, second)
+				}
+				o.awaitHeir(at, lost, first, second)
+				first.openTime.Store(0)
+				o.start(first)
+				o.awaitReadReplica(first, o.write(at))
+				o.requireMembers(at, o.machines[1], second)
+			})
+		})
+	}
+}
+
+// After a reboot, the absent voter may be the only one that has a write.
+//
+// Promises: replace-3.
+func TestASpareDoesNotEndTheWaitOfAnUnprovenMajority(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		spare, holder, reverted, behind := o.startHeir("", spareAfter), o.machines[0], o.machines[1], o.machines[2]
+		o.makeLeader(holder, o.voters())
+		o.crash(behind, spare)
+		earlier := reverted.picture()
+		saved := o.write(holder)
+		o.crash(holder)
+		o.revertUnseen(earlier)
+		o.start(reverted, behind, spare)
+		o.require(!o.watchFor(5*spareAfter, saved, reverted, behind, spare), "a replica answers")
+		o.awaitNews(spare, "cannot act")
+		o.start(holder)
+		o.read(saved, holder, reverted, behind, spare)
+		o.requireMembers(o.machines...)
+	})
+}
+
+// An operator lets a reverted majority go on, and a spare takes the place of the only voter that has a write.
+//
+// Promises: replace-4.
+func TestAReplacedVoterThatHasALostWriteStopsTheStoreWhenItReturns(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		spare, witness, reverted, behind := o.startHeir("", spareAfter), o.machines[0], o.machines[1], o.machines[2]
+		o.makeLeader(witness, o.voters())
+		o.crash(behind, spare)
+		earlier := reverted.picture()
+		lost := o.write(witness)
+		o.write(witness) // which takes the first one's commit to the disk
+		o.crash(witness)
+		o.revertUnseen(earlier)
+		o.start(reverted, behind, spare)
+		o.resume(reverted)
+		o.awaitHeir(reverted, witness, spare)
+		saved, second := o.write(spare), o.newHeir("", spareAfter)
+		second.config.Follow = []string{spare.PeerURL()}
+		o.start(second)
+		o.read(saved, second)
+
+		o.start(witness)
+		o.awaitConflict(witness, reverted, behind, spare)
+		o.crash(behind)
+		time.Sleep(4 * spareAfter)
+		o.awaitNews(second, "different histories")
+		o.start(behind)
+		o.choose(spare, saved, spare, reverted, behind)
+		o.awaitReadReplica(witness, saved)
+		o.requireKept(witness, lost)
+		o.requireMembers(spare, reverted, behind)
+	})
+}
+
+func TestAReplacementIsRefusedWithItsReason(t *testing.T) {
+	playStory(t, 2, func(o operator) {
+		at, old, partial, far := o.machines[0], o.machines[2], o.machines[3], o.machines[4]
+		partial.config.Prefixes = []string{markerKey}
+		far.config.Region, far.config.Follow, far.config.InitialCluster = "west", far.settings().Follow, foundersOf(far)
+		o.install(torture.Load{})
+		heir, other, stopped := o.startHeir("", 0), o.startHeir("", 0), o.newHeir("", 0)
+		refused := func(old, heir *machine, reason string) {
+			err := o.call(func(ctx context.Context) error {
+				_, err := tryReplace(ctx, at, old, heir)
+				return err
+			})
+			o.require(strings.Contains(fmt.Sprint(err), reason),
+				"replacing %s with %s gives %v, and not %q", old.name, heir.name, err, reason)
+		}
+		time.Sleep(5 * time.Second) // for the census
+		refused(old, old, "another name")
+		refused(old, at, "is a member already")
+		refused(old, partial, "--follow-prefix")
+		refused(old, far, "--region")
+		refused(old, stopped, "no read replica")
+		refused(other, heir, "there is no member")
+		o.requireMembers(o.voters()...)
+
+		heir.openTime.Store(int64(spareAfter))
+		o.beginReplacement(at, old, heir)
+		refused(o.machines[1], other, "is taking the place of")
+		o.replace(at, old, heir)
+		refused(old, other, "replaced already")
+	})
+}
+
+// Promises: replace-1.
+func TestAVoterIsReplacedBesideAStandbyWhichThenTakesOver(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		r := o.startRegions()
+		at, old := r.primary.machines[0], r.primary.machines[2]
+		heir := o.newHeir("", spareAfter)
+		heir.config.Region, heir.config.Follow = old.config.Region, []string{at.PeerURL()}
+		o.start(heir)
+		o.read(o.write(at), heir)
+		o.crash(old)
+		o.awaitHeir(at, old, heir)
+		o.start(old)
+		o.awaitReadReplica(old, o.write(at))
+		r.promote()
+		o.awaitVoters(r.standby.machines...)
+		o.awaitReadReplica(heir, o.write(at))
+	})
+}
