@@ -4,13 +4,17 @@ package guard
 // Nothing tells it from a flood but that a flood's pile stops growing. So once the waiting writes of all users are a
 // heap of torrentUnits, each user whose pile grows gets a credit, which lets twice its usual number pass the bound.
 // The credit doubles while the pile still grows. It is lost if the largest does not help, which is an overload.
-// A large flood earns a credit too, while its client gets going. So a pile that stands under one counts as growing.
+// A large flood earns a credit too, while its client gets going. So a pile that stands under one has it cut.
+// If that was a load after all, its pile grows again and earns the credit back.
 // See journal/decisions/load/a-load-is-no-flood.md.
 
 import (
 	"maps"
 	"time"
 )
+
+// creditCut divides the credit of a pile that has stood.
+const creditCut = 4
 
 // A load is what the gate has learnt of a user whose writes have piled up.
 type load struct {
@@ -45,14 +49,28 @@ func (s *stretch) piledUp(now time.Time) bool {
 	return s.arrived-s.ended > s.waiting*3/4+leastUnits && now.Sub(s.began) >= settleTime/2
 }
 
-// stands reports whether the user's outstanding writes have not shrunk for long.
-func (s *stretch) stands(now time.Time) bool {
-	return s.arrived >= s.ended && now.Sub(s.began) >= standingTime
-}
+// A course is what a pile has done for standingTime.
+type course int
 
-// shrank reports whether they have, in as long a time.
-func (s *stretch) shrank(now time.Time) bool {
-	return s.arrived < s.ended && now.Sub(s.began) >= standingTime
+const (
+	tooEarly course = iota
+	shrank
+	stood
+	grew
+)
+
+func (s *stretch) course(now time.Time) course {
+	const jitterShare = 16
+	growth, jitter := s.arrived-s.ended, s.waiting/jitterShare+leastUnits
+	switch {
+	case now.Sub(s.began) < standingTime:
+		return tooEarly
+	case growth < -jitter:
+		return shrank
+	case growth > jitter:
+		return grew
+	}
+	return stood
 }
 
 // review judges a user who has writes waiting.
@@ -73,17 +91,30 @@ func (g *gate) review(s *share, now time.Time) {
 	if s.load != nil && now.Before(s.load.expires) {
 		known = *s.load
 	}
-	if known.credit > 0 && past.shrank(now) { // it may stand at its new height
-		s.stretch = next
-		return
-	}
-	fallsShort := past.piledUp(now) || known.credit > 0 && past.stands(now)
-	if now.Sub(g.heapedAt) > creditTime || !fallsShort {
-		return
-	}
 	if past.ended < known.credit { // in a stall, any credit is too small
 		return
 	}
+	went := tooEarly
+	if known.credit > 0 {
+		went = past.course(now)
+	}
+	switch {
+	case went == shrank: // it may stand at its new height
+		s.stretch = next
+	case went == stood:
+		known.credit /= creditCut
+		g.remember(s, known)
+		s.stretch = next
+	case now.Sub(g.heapedAt) <= creditTime && (went == grew || past.piledUp(now)):
+		next.missed = g.raiseCredit(s, known, now)
+		s.stretch = next
+	}
+}
+
+// raiseCredit is for a user whose pile has grown.
+// It reports whether the largest credit has fallen short for the first time.
+func (g *gate) raiseCredit(s *share, known load, now time.Time) (missed bool) {
+	past := s.stretch
 	rate := past.rate(past.arrived, now)
 	switch {
 	case known.carried > 0 && rate >= known.carried:
@@ -94,9 +125,9 @@ func (g *gate) review(s *share, now time.Time) {
 	case past.missed:
 		g.remember(s, load{carried: past.rate(past.ended, now), expires: now.Add(overloadTime)})
 	default: // it may have been one stall
-		next.missed = true
+		return true
 	}
-	s.stretch = next
+	return false
 }
 
 // remember keeps a user's load, and forgets those that have expired.

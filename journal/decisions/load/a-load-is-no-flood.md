@@ -46,7 +46,7 @@ On a very busy machine, two earlier runs gave 15.5 and 20.3 ms, where a put alon
 ## A flood that earned a credit
 
 A flood of over 2,048 writes grows like a load while its client gets going, and so earned a credit. Its pile then stood still, so it kept that credit for five minutes.
-Now a pile that has not shrunk for 2 s under a credit counts as growing. The credit doubles to its largest and is then lost, and only real growth earns another.
+In the first remedy (2a237905), a pile that had not shrunk for 2 s under a credit counted as growing. The credit doubled to its largest and was then lost.
 A shorter time was not tried, since it would also take the credit from a load in the middle of a wave.
 
 | Another user's writes beside 6,000 puts of 4 KB, after the first 3 s; one run each | 286cadd5 | With credits | With this rule |
@@ -55,6 +55,15 @@ A shorter time was not tried, since it would also take the credit from a load in
 | On four cores, where its client limits it: median, p90 | 3, 6 ms | 4 to 5, 35 to 51 ms | 3 to 4, 28 to 35 ms |
 
 In the second row the cluster carries all that the client can send, so the flood still passes for a load. That is a known issue, with the first seconds. The rule was not run at full size.
+
+A second reading found two faults in that rule, both shown in the model:
+
+| Fault | Before | Now |
+|---|---|---|
+| A flood that had shrunk once was compared with its first height for ever, and kept its credit | Another user's write took 137 commits, 17 s on | 2 commits. A pile that has shrunk is measured anew |
+| The doubling made a flood worse before it ended. That took `TestALoadThatTurnsIntoAFloodIsHeldBack` over its limit of 63 ms in a fifth of the runs | 59 to 66 ms, and 55 with no rule | 16 to 54 ms in 312 runs |
+
+**Now a pile that stays within a sixteenth for 2 s has its credit cut to a quarter.** A load that is taken for a flood piles up again and earns it back, where the first rule locked it out for 10 s. This form was not run on real processes.
 
 ## Many equal users
 
