@@ -42,21 +42,21 @@ type Member struct {
 
 	PeerPortUnnamed bool `kong:"-"` // ListenPeerURLs is the default
 
-	CounterDir string `placeholder:"DIR" help:"Where to keep the counter that exposes a revert (default: the root disk)."`
+	CounterDir string `placeholder:"DIR" help:"Where to keep the counter that exposes a rollback (default: root disk)."`
 }
 
 // Membership says which cluster this replica belongs to.
 type Membership struct {
-	StoreID state.StoreID `placeholder:"ID" help:"The store that it belongs to, from swapline init. An empty disk then joins only that store, and founds none."`
+	StoreID state.StoreID `placeholder:"ID" help:"Its store, from swapline init. An empty disk then only joins that one."`
 
 	InitialCluster      string   `placeholder:"NAME=URL,..." help:"Every voter's name and peer URL (default: this replica alone)."`
-	InitialClusterState string   `default:"new" enum:"new,existing" help:"With new, the replica may found a cluster. With existing, it only joins one."`
-	InitialClusterToken string   `default:"etcd-cluster" help:"Only replicas with the same token found a cluster together."`
+	InitialClusterState string   `default:"new" enum:"new,existing" help:"Only with new may it bootstrap a cluster."`
+	InitialClusterToken string   `default:"etcd-cluster" help:"Only replicas with the same token bootstrap together."`
 	Follow              URLs     `placeholder:"URLS" help:"Be a read replica of the cluster that answers at these peer URLs."`
 	FollowPrefix        []string `placeholder:"PREFIX" help:"Have this read replica hold only the keys under these prefixes, and pass other requests up."`
 	Region              string   `placeholder:"NAME" help:"Its region. It is then a voter or a read replica, as 'swapline region' decides, and --follow names the other region's replicas."`
 	FanOut              uint8    `placeholder:"COUNT" help:"The most read replicas that this replica feeds (default: 3 to 16, by its cores)."`
-	LeaderPriority      uint16   `placeholder:"N" help:"The fit voter with the highest priority leads (default: 0)."`
+	LeaderPriority      uint16   `placeholder:"N" help:"The healthy voter with the highest priority leads (default: 0)."`
 	HeartbeatInterval   uint32   `default:"100" help:"Milliseconds between a leader's heartbeats."`
 	ElectionTimeout     uint32   `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
 
@@ -207,7 +207,8 @@ func (c *Membership) checkRegion() error {
 	case len(c.FollowPrefix) > 0:
 		return errors.New("--region and --follow-prefix are both set: a partial replica can never be promoted")
 	case c.StoreID == 0:
-		return errors.New("--region needs --store-id, so that no region founds a store of its own: `swapline status` shows the ID")
+		return errors.New("--region needs --store-id, so that no region bootstraps a store of its own: " +
+			"`swapline status` shows the ID")
 	}
 	return nil
 }

@@ -131,7 +131,7 @@ func (a *Account) problems(s Status) (problems []string) {
 		problems = append(problems, "keeps no counter in memory, so each restart counts as a reboot: set RUNTIME_DIRECTORY")
 	}
 	if a.Self.Store.Dir.Doubted().Exists() {
-		problems = append(problems, "has set its disk aside, and is waiting to rejoin")
+		problems = append(problems, "has quarantined its disk, and is waiting to rejoin")
 	} else if a.Self.Store.Disputed() {
 		problems = append(problems, "differs from another voter, and no audit has settled which is right")
 	} else if a.Self.Outdated() {

@@ -26,7 +26,7 @@ func (s Server) openCounter() (_ proof.Counter, done func(), _ error) {
 		stop()
 		tending.Wait()
 		if err := counter.Close(); err != nil {
-			s.Logger.Warn("cannot sync the counter, so a revert may go unnoticed after a reboot", "error", err)
+			s.Logger.Warn("cannot sync the counter, so a rollback may go unnoticed after a reboot", "error", err)
 		}
 	}, nil
 }

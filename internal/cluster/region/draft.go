@@ -100,17 +100,21 @@ func (d draft) whyNotWithout(name string, r reply, standing rollcall.Standing) s
 	case errors.Is(r.err, syscall.ECONNREFUSED):
 		return fmt.Sprintf("%q refuses the connection: start it, or wait while it reads through its file for an earlier order", name)
 	case r.err != nil:
-		return fmt.Sprintf("%q does not answer, or cannot write to its disk (%v): mend it, or try a longer --timeout", name, r.err)
+		return fmt.Sprintf("%q does not answer, or cannot write to its disk (%v): fix it, "+
+			"or try a longer --timeout", name, r.err)
 	case r.Cluster != 0 && r.Regions.Replaced(takeover.Cluster):
 		return fmt.Sprintf("%q has carried out an earlier order: wait for the others to join it", name)
 	case standing == rollcall.Unreadable:
-		return fmt.Sprintf("%q has set aside a disk that is ahead of its present one: to go on from that, see %s", name, runbook)
+		return fmt.Sprintf("%q has quarantined a disk that is ahead of its present one: to go on from that, see %s",
+			name, runbook)
 	case standing == rollcall.Empty, standing == rollcall.Displaced:
 		return fmt.Sprintf("%q %v: start it on its own disk, if that is left", name, standing)
 	case r.Applied == 0:
-		return fmt.Sprintf("%q has no file, but may have set a disk aside in doubted/: to go on from that, see %s", name, runbook)
+		return fmt.Sprintf("%q has no file, but may have a quarantined disk in doubted/: to go on from that, "+
+			"see %s", name, runbook)
 	case r.Cluster == takeover.Cluster:
 		return fmt.Sprintf("%q lacks --region %s: restart it with that", name, d.next.Primary.Name)
 	}
-	return fmt.Sprintf("%q has the data of cluster %x, and this replica that of %x: wait for one to yield", name, r.Cluster, takeover.Cluster)
+	return fmt.Sprintf("%q has the data of cluster %x, and this replica that of %x: wait for one to step down",
+		name, r.Cluster, takeover.Cluster)
 }

@@ -81,5 +81,6 @@ func (a *Agent) AwaitsFounders() string {
 	if !id.Promoting() {
 		return ""
 	}
-	return fmt.Sprintf("%q has set its disk aside, and waits for the best of %q: if that one is gone for good, see %s", a.Name, slices.Sorted(maps.Keys(seed.FoundersOf(id))), runbook)
+	return fmt.Sprintf("%q has quarantined its disk, and waits for the best of %q: if that one is gone for good, "+
+		"see %s", a.Name, slices.Sorted(maps.Keys(seed.FoundersOf(id))), runbook)
 }

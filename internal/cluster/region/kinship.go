@@ -97,7 +97,8 @@ func (d draft) requireKin(revision int64) error {
 	}
 	if old := d.ofRank(rollcall.Unproven); len(old) > 0 {
 		return refusef("the most advanced disk, at revision %d, is compacted past %q, and so cannot show that it has all of their writes. "+
-			"It does, unless voters were reverted with their memory. To go on, name them in --give-up, and leave them running", revision, old)
+			"It does, unless voters were rolled back with their memory. To go on, name them in --give-up, "+
+			"and leave them running", revision, old)
 	}
 	return nil
 }

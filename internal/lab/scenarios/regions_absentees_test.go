@@ -37,7 +37,7 @@ func TestForcedPromotionDoesNotGiveUpADiskThatWasSetAside(t *testing.T) {
 	ahead := s.loseEastWithOneReplicaAhead()
 	s.must(os.RemoveAll(filepath.Join(ahead.DataDir, "replica", "log")))
 	s.run(ahead)
-	s.refuses(`"replica-4" has no file, but may have set a disk aside`, s.west[1:], "promote", "west", "--force", asRoot)
+	s.refuses(`"replica-4" has no file, but may have a quarantined disk`, s.west[1:], "promote", "west", "--force", asRoot)
 	s.region(s.west[1:], "promote", "west", "--force", "--dry-run", "--give-up=replica-4")
 
 	t.Log("an empty directory shows nothing of a volume that is not mounted")

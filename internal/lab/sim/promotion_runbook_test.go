@@ -181,7 +181,7 @@ func (d *drill) followRunbook(afterOrder func()) {
 			time.Sleep(5 * time.Second)
 		case strings.Contains(advice, d.victim.name) && strings.Contains(advice, "--give-up"):
 			d.givenUp = []string{d.victim.name}
-		case strings.Contains(advice, "has set its disk aside") || d.said != 0 && !d.settles():
+		case strings.Contains(advice, "has quarantined its disk") || d.said != 0 && !d.settles():
 			d.acceptWhatIsLeft()
 			return
 		}

@@ -12,7 +12,7 @@ metadata:
 spec:
   serviceName: {{ $.Release.Name }}-peers
   replicas: {{ $count }}
-  podManagementPolicy: Parallel # founders wait for each other
+  podManagementPolicy: Parallel # initial voters wait for each other
   # With Parallel, a rolling update would delete one pod while another is unready. The script `roll` evicts them instead.
   updateStrategy: {type: OnDelete}
   selector:
@@ -112,7 +112,7 @@ spec:
     - metadata: {name: data}
       spec: {{- include "swapline.claim" (dict "root" $ "size" $.Values.dataSize) | nindent 8 }}
     {{- if $mayVote }}
-    # A counter here exposes a data volume that was reverted.
+    # A counter here exposes a data volume that was rolled back.
     - metadata: {name: counter}
       spec: {{- include "swapline.claim" (dict "root" $ "size" $.Values.voters.counterSize) | nindent 8 }}
     {{- end }}
