@@ -53,7 +53,7 @@ func startDisputeWithALaggard(t *testing.T) (s *stage, right, wrong *node) {
 	s = start(t, 3, append([]string{auditOften}, shortLog...)...)
 	right, wrong, laggard := s.Node(0), s.Node(1), s.Node(2)
 	s.put(right, "key", "right")
-	s.expect("key", "right", wrong, laggard)
+	s.expectApplied("key", "right", wrong, laggard)
 	laggard.Kill()
 	s.fill(right, "bulk/", 64, 1<<16) // several segments, since a restart finds all of the oldest that is left
 	s.lag(laggard)

@@ -35,6 +35,9 @@ func (s *stage) tamper(n *node, key, value string) {
 
 func (s *stage) tamperWith(n *node, request proto.Message) {
 	s.t.Helper()
+	if n.Running() {
+		s.awaitApplied(n) // or an earlier write would be applied over the change
+	}
 	s.must(n.Terminate(s.within(patience)))
 	file, err := backend.Open(backend.Options{
 		Dir: liveDisk(n).State(), Quota: 1 << 30, Sweep: state.Sweep, Fail: func(err error) { s.t.Error(err) },

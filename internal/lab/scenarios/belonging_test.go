@@ -149,7 +149,7 @@ func TestEmptyClusterStopsAnsweringOnceItHearsASurvivor(t *testing.T) {
 	s.must(s.tryToGrow(survivor))
 	s.dropMember(survivor, founders[1])
 	s.put(survivor, "saved", "yes")
-	s.expect("saved", "yes", survivor)
+	s.expectApplied("saved", "yes", survivor)
 	s.must(survivor.Terminate(s.within(patience)))
 	s.must(errors.Join(founders[0].Wipe(), founders[1].Wipe()))
 	s.run(founders...)
@@ -180,7 +180,7 @@ func TestOldDiskStopsNoClusterThatItIsNotASurvivorOf(t *testing.T) {
 	founders, old := s.Nodes(), s.nextNode()
 	s.must(s.tryToGrow(old))
 	s.put(old, "saved", "old")
-	s.expect("saved", "old", old)
+	s.expectApplied("saved", "old", old)
 	s.must(old.Terminate(s.within(patience)))
 	s.KillAll()
 	for _, c := range []struct {

@@ -39,7 +39,7 @@ func TestScrubFindsDamageInTheLog(t *testing.T) {
 		voter, absent := s.Node(0), s.Node(1)
 		old := s.whole(voter)
 		s.fillLogPastAnEntry(voter)
-		s.expect("saved", damagedValue, absent)
+		s.expectApplied("saved", damagedValue, absent)
 		absent.Kill()
 		time.Sleep(settling)
 		s.damageThatEntry(voter)

@@ -116,7 +116,7 @@ func TestPartialReplicaHoldsOnlyItsPrefixesAndAnswersForAllKeys(t *testing.T) {
 		return nil
 	})
 
-	s.expect("in/chosen", "yes", partial)
+	s.expectApplied("in/chosen", "yes", partial)
 	s.Partition(cluster.Reset, partial)
 	if value, err := s.tryGet(partial, "in/chosen", true); err != nil || value != "yes" {
 		t.Errorf("cut off, a serializable read inside gave %q, %v", value, err)
@@ -291,7 +291,7 @@ func TestPartialReplicaGivesNoWrongAnswerAfterARollback(t *testing.T) {
 		disk := s.picture(voter)
 		r := rolledBackVoter{s, voter, s.startPartial("saved", "lost/")}
 		s.put(voter, "saved", "before the rollback")
-		s.expect("saved", "before the rollback", r.reader)
+		s.expectApplied("saved", "before the rollback", r.reader)
 		r.reader.Pause()
 		s.fill(voter, "lost/", 10*lostWrites, 8<<10)
 		r.rollBackTo(disk, s.status(voter).RaftAppliedIndex-lostWrites)

@@ -41,9 +41,7 @@ func (s *stage) beginFetching(prepare, away func(fetching)) fetching {
 	s.put(leader, "k", "old")
 	s.fill(leader, "filler/", fillerValues, fillerBytes)
 	prepare(f)
-	s.expect("k", "old", f.behind)
-	// A peer may have answered that read, and the file would then be older than what the follower has shown.
-	s.awaitMetric(f.behind, appliedEntries, s.metric(leader, appliedEntries))
+	s.expectApplied("k", "old", f.behind)
 	s.lag(f.behind)
 	away(f)
 	f.trickle()

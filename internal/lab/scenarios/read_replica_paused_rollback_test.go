@@ -78,7 +78,7 @@ func TestReadReplicaGivesNoWrongAnswerFromAFeedThatItReadsAfterARollback(t *test
 	disk := s.picture(voter)
 	r := rolledBackVoter{s, voter, s.startReader()}
 	s.put(voter, "saved", "before the rollback")
-	s.expect("saved", "before the rollback", r.reader)
+	s.expectApplied("saved", "before the rollback", r.reader)
 	r.reader.Pause()
 	s.fill(voter, "lost/", 10*lostWrites, 8<<10)
 	r.rollBackTo(disk, s.status(voter).RaftAppliedIndex-lostWrites)

@@ -143,7 +143,8 @@ func TestAcceptedVoterFoundsNothingWithoutItsAcceptedFellows(t *testing.T) {
 // The manual's way to save a replica that has no leader.
 func TestAcceptedCopyRestoresWithTheWritesOfItsLog(t *testing.T) {
 	s := start(t, 3)
-	leader, _ := s.roles()
+	leader, followers := s.roles()
+	followers[0].Kill() // or the write could commit on the followers' disks alone
 	s.put(leader, "saved", "yes")
 	s.KillAll()
 	saved := t.TempDir()

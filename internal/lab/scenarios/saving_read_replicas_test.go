@@ -15,7 +15,7 @@ func TestReadReplicasDiskCanBeSaved(t *testing.T) {
 	s.must(err)
 	s.must(reader.WaitHealthy(s.within(patience)))
 	s.put(voter, "saved", "1")
-	s.expect("saved", "1", reader)
+	s.expectApplied("saved", "1", reader)
 	s.must(reader.Terminate(s.within(patience)))
 
 	copied := t.TempDir()

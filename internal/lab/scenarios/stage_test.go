@@ -247,6 +247,28 @@ func (s *stage) expect(key, want string, nodes ...*node) {
 	}
 }
 
+// expectApplied is expect for a story that goes on to stop the nodes or cut them off, and needs the value in their
+// own state. A read does not show that, since a peer answers for a node that lags.
+func (s *stage) expectApplied(key, want string, nodes ...*node) {
+	s.t.Helper()
+	s.expect(key, want, nodes...)
+	s.awaitApplied(nodes...)
+}
+
+// awaitApplied waits until the nodes have applied all that any running voter has by now.
+func (s *stage) awaitApplied(nodes ...*node) {
+	s.t.Helper()
+	var newest float64
+	for _, voter := range s.Voters() {
+		if voter.Running() && !voter.Paused() {
+			newest = max(newest, s.metric(voter, appliedEntries))
+		}
+	}
+	for _, n := range nodes {
+		s.awaitMetric(n, appliedEntries, newest)
+	}
+}
+
 // serveNothing requires nodes to answer no linearizable read and take no write for a while.
 func (s *stage) serveNothing(nodes ...*node) {
 	s.t.Helper()
@@ -276,8 +298,10 @@ func (s *stage) fill(n *node, prefix string, count, size int) {
 		writers.Go(func() error {
 			value := make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8), byte(i >> 16)}).Read(value)
+			request := &pb.PutRequest{Key: fmt.Appendf(nil, "%s%06d", prefix, i), Value: value}
+			// No try is cut short: on slow cores, large puts that are given up and sent again starve each other.
 			return cluster.Poll(ctx, func() error {
-				_, err := s.tryPut(n, &pb.PutRequest{Key: fmt.Appendf(nil, "%s%06d", prefix, i), Value: value})
+				_, err := pb.NewKVClient(n.Conn()).Put(ctx, request)
 				return err
 			})
 		})
