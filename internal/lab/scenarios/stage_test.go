@@ -62,6 +62,7 @@ func startAlone(t *testing.T, size int, flags ...string) *stage {
 	s := newStage(t, cluster.Options{Size: size, Flags: flags})
 	s.must(s.StartAll())
 	s.whole(s.Nodes()...)
+	s.awaitApplied(s.Nodes()...) // a voter can answer through a peer before it has heard from the leader
 	return s
 }
 
