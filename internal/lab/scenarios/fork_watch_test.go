@@ -27,7 +27,7 @@ func (s *stage) watchThroughARollback(flags ...string) {
 	s.must(err)
 	s.fill(voter, "lost/", lostWrites, 1)
 	s.put(voter, "saved", "before the rollback")
-	s.expect("saved", "before the rollback", reader)
+	s.expectApplied("saved", "before the rollback", reader)
 	client := clustertest.Client(t, clientv3.Config{Endpoints: []string{reader.ClientURL}})
 	watch := func() clientv3.WatchChan {
 		events := client.Watch(s.within(patience), "saved", clientv3.WithCreatedNotify())

@@ -255,7 +255,7 @@ func TestFullStopKeepsAnArchiveAndAPartialReplica(t *testing.T) {
 	m.must(a.reader.Terminate(m.within(patience)))
 	m.startWith(a.reader, "--archive="+a.dir)
 	a.archived(m.put(voter, "in/before", "1"))
-	m.expect("in/before", "1", partial)
+	m.expectApplied("in/before", "1", partial)
 
 	a.reader.Kill()
 	m.upgradeTogether(voter, partial)
@@ -267,7 +267,7 @@ func TestFullStopKeepsAnArchiveAndAPartialReplica(t *testing.T) {
 		t.Errorf("the archive has a gap: %+v", spans)
 	}
 	a.restored(last)
-	m.expect("in/before", "1", partial)
+	m.expectApplied("in/before", "1", partial)
 	m.expect("in/after", "2", partial)
 	m.neverDoubted(m.Nodes()...)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -228,13 +229,23 @@ func TestOldBuildIsRefusedAndToldWhy(t *testing.T) {
 	m.roll(m.current, victim)
 	m.awaitMetric(victim, clusterVersion, float64(compat.Newest))
 
-	// The read replica was forgotten. It stays up, says why it is not fed, and answers nothing.
+	// The read replica was forgotten. It stays up, says why it is not fed, and answers nothing from its own file.
+	// A voter may still answer for it, over a connection from before the version rose.
 	m.awaitLog(reader, otherVersion)
 	m.put(m.Node(0), "saved", "2")
-	if value, err := m.tryGet(reader, "saved", false); err == nil {
-		t.Errorf("the old read replica answered %q", value)
-	}
+	m.throughout(time.Second, func() error {
+		if value, err := m.tryGet(reader, "saved", false); err == nil && value != "2" {
+			return fmt.Errorf("the old read replica answered %q", value)
+		}
+		return nil
+	})
 	m.must(reader.Crashed())
+	m.awaitVersion(compat.Newest, m.Voters()...)
+	m.restartAs(m.released, reader)
+	m.awaitLatestLog(reader, otherVersion)
+	if value, err := m.tryGet(reader, "saved", false); err == nil {
+		t.Errorf("with new connections, the old read replica answered %q", value)
+	}
 	m.roll(m.current, reader)
 	m.expect("saved", "2", reader)
 
