@@ -179,6 +179,9 @@ func (m *movingStream) CloseSend() error {
 func (m *movingStream) RecvMsg(into any) error {
 	select {
 	case reply := <-m.replies:
+		if reply == nil { // see take
+			return m.RecvMsg(into)
+		}
 		target, ok := into.(proto.Message)
 		if !ok || target.ProtoReflect().Descriptor() != reply.ProtoReflect().Descriptor() {
 			return errWrongMessage
@@ -332,6 +335,10 @@ func (m *movingStream) take(ctx context.Context, reply proto.Message) error {
 	m.queue(send)
 	m.mu.Unlock()
 	m.answered.Raise()
+	if len(deliver) > 0 && isEncoded(reply) {
+		// The caller takes this once it is through with the backlog. Reading ahead would hold one more in memory.
+		deliver = append(deliver, nil)
+	}
 	for _, reply := range deliver {
 		m.conn.show(headerOf(reply))
 		select {

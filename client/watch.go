@@ -177,7 +177,23 @@ func (s *watches) answer(message proto.Message) (deliver []proto.Message, send p
 		s.remove(w)
 		return []proto.Message{reply}, nil, nil
 	}
+	if err := s.decodeIfNeeded(w, reply); err != nil {
+		return nil, nil, status.Error(codes.Internal, err.Error())
+	}
 	return s.events(w, reply), nil, nil
+}
+
+// isEncoded reports whether a reply may have more events, as unknown fields. The proxy leaves a backlog's so.
+func isEncoded(reply proto.Message) bool { return len(reply.ProtoReflect().GetUnknown()) > 0 }
+
+// decodeIfNeeded leaves such events alone if the caller is due all of them, and the header says how far they go.
+func (s *watches) decodeIfNeeded(w *watcher, reply *pb.WatchResponse) error {
+	if !isEncoded(reply) || s.trustsHeaders && len(reply.Events) > 0 && reply.Events[0].Kv.GetModRevision() > w.reached {
+		return nil
+	}
+	later := reply.ProtoReflect().GetUnknown()
+	reply.ProtoReflect().SetUnknown(nil)
+	return proto.UnmarshalOptions{Merge: true}.Unmarshal(later, reply)
 }
 
 // confirm takes the answer to a create. w is nil if that is a refusal, which names no watcher.

@@ -97,6 +97,28 @@ func TestAWatchGoesOnAfterSwaplinesHeader(t *testing.T) {
 	s.movesFrom(10)
 }
 
+// encoded leaves all but the first event as unknown fields, as the proxy does.
+func encoded(reply *pb.WatchResponse) *pb.WatchResponse {
+	later, _ := proto.Marshal(&pb.WatchResponse{Events: reply.Events[1:]})
+	reply.Events = reply.Events[:1]
+	reply.ProtoReflect().SetUnknown(later)
+	return reply
+}
+
+func TestEventsStayEncodedOnlyIfNoneNeedsALook(t *testing.T) {
+	s := newWatchScript(t)
+	s.resume(&link{ofSwapline: true})
+	s.conn.show(at(20, 0).Header)
+	id := s.create(new(pb.WatchCreateRequest))
+	s.gives(created(at(10, id)), created(at(20, 0)))
+	s.gives(encoded(at(22, id, 19, 20, 22)), at(22, 0, 22))
+	s.gives(encoded(at(25, id, 23, 24)), encoded(at(25, 0, 23, 24)))
+	s.movesFrom(26) // to etcd, whose headers say nothing of the events
+	s.gives(created(at(90, id)))
+	s.gives(encoded(at(90, id, 26, 27)), at(90, 0, 26, 27))
+	s.movesFrom(28)
+}
+
 func TestAMoveInTheMiddleOfARevisionRepeatsNoFragment(t *testing.T) {
 	s := newWatchScript(t)
 	id := s.create(&pb.WatchCreateRequest{WatchId: 7, StartRevision: 5, Fragment: true})

@@ -66,6 +66,7 @@ func Serve(ctx context.Context, config client.Config, lends bool, listeners ...n
 	server := grpc.NewServer(
 		grpc.UnknownServiceHandler(p.handle), grpc.MaxRecvMsgSize(mostRequestBytes), grpc.NumStreamWorkers(workers),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(16*window),
+		grpc.ForceServerCodecV2(newBacklogCodec()),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range listeners {
@@ -174,7 +175,7 @@ func (p proxy) relay(
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	upstream, err := p.conn.NewStream(ctx, desc, method)
+	upstream, err := p.conn.NewStream(ctx, desc, method, grpc.ForceCodecV2(newBacklogCodec()))
 	if err != nil {
 		return err
 	}

@@ -149,3 +149,29 @@ func TestASocketInUseIsNotTakenOver(t *testing.T) {
 		t.Error("a second proxy listens on the socket")
 	}
 }
+
+func TestABacklogPassesWhole(t *testing.T) {
+	f := start(t, false)
+	c, value := f.overTCP(clientv3.Config{}), strings.Repeat("v", 20<<10)
+	const writes = 40
+	for range writes {
+		f.check(errorOf(c.Put(f.ctx, "k", value)))
+	}
+	changes, most := c.Watch(f.ctx, "k", clientv3.WithRev(1)), 0
+	for version := int64(1); version <= writes; {
+		change, open := <-changes
+		if !open || change.Err() != nil {
+			t.Fatalf("the watch ended at version %d, with %v", version, change.Err())
+		}
+		most = max(most, len(change.Events))
+		for _, event := range change.Events {
+			if event.Kv.Version != version || string(event.Kv.Value) != value {
+				t.Fatalf("version %d came as %d, with %d bytes", version, event.Kv.Version, len(event.Kv.Value))
+			}
+			version++
+		}
+	}
+	if most < 2 {
+		t.Error("no response had a backlog")
+	}
+}
