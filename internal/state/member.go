@@ -174,6 +174,11 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 			return nil, err
 		}
 	}
+	if change.Kind == MemberPromote {
+		if err := u.unlistHeir(members[roster(members).index(change.ID)]); err != nil {
+			return nil, err
+		}
+	}
 	if change.Kind == MemberReplace || change.Kind == MemberRemove {
 		// The disk that was wrong has left the cluster.
 		if _, err := u.alarm(&pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: change.ID, Alarm: pb.AlarmType_CORRUPT}); err != nil {

@@ -119,3 +119,18 @@ func (u *update) enrol(body []byte) error {
 	u.batch.Put(schema.MetaBucket, newcomer.storageKey(), bytes.Clone(body))
 	return nil
 }
+
+// unlistHeir is for a member that has got its vote. A recovery would otherwise
+// wait for its disk as for a read replica's, once it had moved or left.
+func (u *update) unlistHeir(m Member) error {
+	if len(m.Formerly) == 0 {
+		return nil
+	}
+	all, err := listedIn(u.r, listings)
+	for _, r := range all {
+		if r.Name == m.Name && slices.Contains(m.PeerURLs, r.URL) {
+			u.batch.Delete(schema.MetaBucket, r.storageKey())
+		}
+	}
+	return err
+}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
@@ -126,6 +128,37 @@ func TestASoleVoterPassesItsPlaceOnAndTakesItBackWithNoTransfer(t *testing.T) {
 			o.require(o.installs(old)+o.installs(heir) == 0 && o.kept(old) == 0, "a disk was given up")
 			old, heir = heir, old
 		}
+	})
+}
+
+// The heir was once listed as a read replica, and the old voter keeps a disk that is too old to compare.
+func TestARecoveryIsNotHeldUpByWhatAReplacementLeft(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		old, heir := o.machines[2], o.startHeir("", 0)
+		time.Sleep(5 * time.Second) // for it to enrol
+		o.crash(old)
+		o.replace(heir, old, heir)
+		o.start(old)
+		o.awaitReadReplica(old, o.write(heir))
+		o.remove(o.machines[0], heir)
+		o.crash(heir)
+		o.await(old, "be added", func(ctx context.Context) error {
+			return tryAdd(ctx, o.machines[0], old.PeerURL(), false)
+		})
+		o.votingID(old)
+		for range 300 {
+			o.write(old)
+		}
+		saved := o.write(old)
+		o.must(o.call(func(ctx context.Context) error {
+			_, err := pb.NewKVClient(old.conn()).Compact(ctx, &pb.CompactionRequest{Revision: saved.revision})
+			return err
+		}))
+		o.lengthenLog(old, 2000) // after which the compacted digests go
+		o.visitors = nil
+		o.accept(o.voters()...)
+		o.refound(saved, saved)
 	})
 }
 

@@ -270,7 +270,12 @@ func (o operator) revertAllVoters() {
 	saved := o.writeSome(o.machines[0])
 	o.lengthenLog(o.machines[0], pick(o.random, []int{0, 60, 60}))
 	o.start(fresh)
-	o.read(saved, fresh)
+	o.await(fresh, "answer a read, or stop over lost writes", func(ctx context.Context) error {
+		if fresh.asksForResume() { // the one that is ahead has reached it first
+			return nil
+		}
+		return o.tryRead(ctx, fresh, saved)
+	})
 	o.watchFor(between(o.random, 0, 5*time.Second), saved, readers...)
 	o.connect([]*machine{ahead}, o.voters(), cluster.Link{})
 	if len(readers) == 1 {

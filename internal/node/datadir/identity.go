@@ -139,9 +139,20 @@ const oldestReader = compat.Second
 
 // envelope is the file's outer form. A build refuses the disk if it does not know the Version.
 type envelope struct {
-	Version  compat.Version
-	Checksum uint32
-	Identity json.RawMessage
+	Version compat.Version
+	// Checksum is that of Identity. Releases before the sixth write no VersionChecksum.
+	Checksum        uint32
+	VersionChecksum uint32 `json:",omitempty"`
+	Identity        json.RawMessage
+}
+
+func checksumOf(version compat.Version) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d", version))
+}
+
+func (e envelope) intact() bool {
+	versionIntact := e.Version != 0 && (e.VersionChecksum == 0 || e.VersionChecksum == checksumOf(e.Version))
+	return versionIntact && e.Checksum == crc32.ChecksumIEEE(e.Identity)
 }
 
 const identityName = "identity.json"
@@ -155,7 +166,7 @@ func (d Disk) Identity() (Identity, error) {
 		return Identity{}, err
 	}
 	var file envelope
-	if json.Unmarshal(data, &file) != nil || file.Checksum != crc32.ChecksumIEEE(file.Identity) || file.Version == 0 {
+	if json.Unmarshal(data, &file) != nil || !file.intact() {
 		return Identity{}, fmt.Errorf("%s: %w", d.identityPath(), vfs.ErrDamaged)
 	}
 	if file.Version > compat.Newest {
@@ -174,7 +185,10 @@ func (d Disk) SaveIdentity(id Identity) error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(envelope{Version: max(id.Version, oldestReader), Checksum: crc32.ChecksumIEEE(body), Identity: body})
+	version := max(id.Version, oldestReader)
+	data, err := json.Marshal(envelope{
+		Version: version, Checksum: crc32.ChecksumIEEE(body), VersionChecksum: checksumOf(version), Identity: body,
+	})
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,8 @@ import (
 type candidate struct {
 	disk    datadir.Disk
 	cluster uint64
+	// witness is set for the disk of a replaced voter, which was compared with its cluster before it was kept.
+	witness bool
 	epoch.History
 }
 
@@ -67,6 +69,9 @@ func (c candidate) requireCovers(other candidate, dir *datadir.Dir) error {
 	case rollcall.Covered:
 		return nil
 	case rollcall.Unproven:
+		if other.witness {
+			return nil
+		}
 		return fmt.Errorf("%v is compacted past %v, and so cannot show that it has all of that disk's writes. "+
 			"It does, unless voters were rolled back with their memory: "+
 			"move the one that you do not want out of %s, and accept again", c, other, dir.Path())
@@ -97,7 +102,7 @@ func candidates(dir *datadir.Dir, logger *slog.Logger) (all []candidate, err err
 		case id.Keep && disk != dir.Live():
 			logger.Warn("a disk differed from the majority of its cluster, so it is not used: to go on from it, put it in the place of "+string(dir.Live()), "disk", disk)
 		case history.Last > 0:
-			all = append(all, candidate{disk, cluster, history})
+			all = append(all, candidate{disk, cluster, id.Witness, history})
 		}
 		return nil
 	}

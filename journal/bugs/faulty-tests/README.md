@@ -18,3 +18,4 @@
 | [read-was-not-the-first-question](read-was-not-the-first-question.md) | Three tests took a read for the node's first question | fixed |
 | [uncommitted-flush-taken-for-a-write](uncommitted-flush-taken-for-a-write.md) | A test took an uncommitted flush for a saved write | fixed |
 | [unproven-voter-passed-for-whole](unproven-voter-passed-for-whole.md) | A voter passed for healthy before its disk was proven | fixed |
+| [scripted-operator-missed-two-steps](scripted-operator-missed-two-steps.md) | The simulator's operator missed two steps of the runbooks | fixed |

@@ -12,3 +12,4 @@
 | [scrub-never-reads-the-disk](scrub-never-reads-the-disk.md) | The scrub checked the kernel's copy of the file | fixed |
 | [unmarked-batch-is-lost-unnoticed](unmarked-batch-is-lost-unnoticed.md) | A disk could lose the last 250 ms of acknowledged writes unnoticed | fixed |
 | [log-has-no-scrub](log-has-no-scrub.md) | The log has no scrub | fixed |
+| [damaged-version-passes-for-a-later-release](damaged-version-passes-for-a-later-release.md) | A flipped bit in an identity's version made the replica exit at every start | fixed |
