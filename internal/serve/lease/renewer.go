@@ -20,10 +20,13 @@ import (
 )
 
 const (
-	// maxUnanswered is three whole fleets' worth.
+	// maxUnanswered is the room that every replica has.
 	// A keep-alive counts once more for each usualCredential bytes of its credential.
 	maxUnanswered   = 1 << 17
 	usualCredential = 256
+	// RoomForRepeats holds what 250,000 clients send while their answers are 4 s late: etcd's Go client asks again
+	// every 500 ms. The leader merges the repeats that it has room for. Refusing them only brings them back.
+	RoomForRepeats = 2_000_000
 )
 
 // ErrCannotRenew is the one error of a renewal that a client sees. Clients
@@ -46,9 +49,11 @@ type RenewerOptions struct {
 	// LastCommit returns how long the last one took. Without it, no caller is sent away for lack of time. That suits
 	// a read replica: on its longer path, a commit that has just become slow would leave a holder no second try.
 	LastCommit func() time.Duration
-	Spacing    batch.Spacing
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// SpareRoom is how many more keep-alives than usual may be under way.
+	SpareRoom int64
+	Spacing   batch.Spacing
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // A Renewer gathers keep-alives, from clients and downstream replicas alike,
@@ -112,7 +117,7 @@ func NewRenewer(opts RenewerOptions) *Renewer {
 	declare := metric.In(opts.Metrics)
 	r := &Renewer{
 		opts:    opts,
-		room:    semaphore.NewWeighted(maxUnanswered),
+		room:    semaphore.NewWeighted(maxUnanswered + opts.SpareRoom),
 		renewed: declare.Counter("swapline_lease_renewals_total", "Keep-alives that this replica put through the log."),
 		failed:  declare.Counter("swapline_lease_renewals_failed_total", "Keep-alives that this replica could not put through the log."),
 	}
@@ -134,7 +139,7 @@ func (r *Renewer) Renew(c Caller, all []state.KeepAlive, done func(ttls []int64,
 	r.batches.Add(c.Pace, one)
 }
 
-// Roomy reports whether most of the room for keep-alives is free.
+// Roomy reports whether most of the usual room for keep-alives is free.
 func (r *Renewer) Roomy() bool { return r.taken.Load() < maxUnanswered/2 }
 
 func (r *Renewer) takeRoom(one renewal) bool {

@@ -23,11 +23,16 @@ const batchSpacing = 10 * time.Millisecond
 
 // withRenewer runs a Renewer whose commits wait on gate, and give each lease its ID as its TTL.
 func withRenewer(t *testing.T, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
+	withSpareRoom(t, 0, gate, test)
+}
+
+func withSpareRoom(t *testing.T, spare int64, gate func(context.Context) error, test func(*testing.T, *Renewer)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewRenewer(RenewerOptions{
 			Commit: func(ctx context.Context, all []state.KeepAlive, _ time.Time) (state.Result, error) {
 				return state.Result{TTLs: state.LeaseIDs(all), Revision: 7}, gate(ctx)
 			},
+			SpareRoom:  spare,
 			Spacing:    batch.Spacing{Prompt: batchSpacing},
 			Verdict:    func() *health.Verdict { return new(health.Verdict) },
 			CommitTime: func() time.Duration { return 0 },
@@ -83,6 +88,19 @@ func TestStuckCommitsAreBoundedInTimeAndNumber(t *testing.T) {
 		}
 		if err := <-answered; !errors.Is(err, ErrCannotRenew) || time.Since(began) != commitTimeout {
 			t.Errorf("a stuck renewal got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestSpareRoomTakesRepeatsButDoesNotLetOneStreamGrow(t *testing.T) {
+	slow := func(ctx context.Context) error { wait.Sleep(ctx, time.Second); return ctx.Err() }
+	withSpareRoom(t, 1, slow, func(t *testing.T, r *Renewer) {
+		r.Renew(Caller{}, make([]state.KeepAlive, maxUnanswered), func([]int64, int64, error) {})
+		if r.Roomy() {
+			t.Error("a stream may pass its fair share")
+		}
+		if _, _, err := r.Await(Caller{}, []state.KeepAlive{{ID: 1}}); err != nil {
+			t.Errorf("a renewal that fits the spare room got %v", err)
 		}
 	})
 }
