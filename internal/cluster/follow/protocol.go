@@ -114,7 +114,7 @@ type beat struct {
 	Others []string `json:",omitempty"`
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
-	// Leaving is set by a sender that is about to stop.
+	// Leaving is set by a sender that is about to stop, or to run out of entries since its disk hangs.
 	Leaving bool   `json:",omitempty"`
 	Zone    string `json:",omitempty"`
 	// Voter is set by a read replica that follows one directly.

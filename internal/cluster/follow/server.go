@@ -127,7 +127,8 @@ func (s *Server) beat() beat {
 	b.Voters = s.Health.Summary()
 	b.Distance = s.Routes.RoundTrip()
 	b.Marks = s.Store.Marks()
-	if b.Zone, b.Leaving = s.Health.Place.Zone, s.Health.Leaving(); b.Zone != "" && len(b.Path) == 1 {
+	b.Zone, b.Leaving = s.Health.Place.Zone, s.Health.Leaving() || s.Health.Faltering()
+	if b.Zone != "" && len(b.Path) == 1 {
 		b.Inlet = Inlet{1, b.Path[0]}
 	}
 	if open := s.Store.Dispute(); open != nil {

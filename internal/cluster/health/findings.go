@@ -7,6 +7,7 @@ type findings struct {
 	Report
 	// sick is set from a stall until the replica has recovered.
 	sick                           bool
+	faltering                      bool
 	situation                      Situation
 	summary                        Summary
 	quorate, awaitsDisks, canElect bool
@@ -42,6 +43,10 @@ func (j *Judge) Following() bool { return j.fresh().Following }
 
 // Stalled returns the part of this replica that is stalled now, if any.
 func (j *Judge) Stalled() Part { return j.findings.Load().Stalled }
+
+// Faltering reports whether this member's running sync may become a stall. The leader sends it only so many
+// entries past its last sync, so the read replicas that it feeds should move before that is certain.
+func (j *Judge) Faltering() bool { return j.fresh().faltering }
 
 // InTouch reports whether this replica has just heard from its leader or
 // upstream, or as the leader from a majority.

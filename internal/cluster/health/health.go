@@ -171,6 +171,7 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	voters := j.otherVoters(s.Voters, v.Report)
 	if peers, ok := j.yardstick(s, voters); ok {
 		v.Stalled = j.stalledPart(peers)
+		v.faltering = s.Self != 0 && j.meters[Log].stall > max(falterLimit, stallFactor*peers.Log)
 	} else if j.meters[before.Stalled].stall > stallLimit {
 		v.Stalled = before.Stalled // as during the election that this stall has caused
 	}

@@ -138,6 +138,26 @@ func TestAHungPartIsAStallAfterTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestALogFaltersBeforeItStallsUnlessAllAreAsSlow(t *testing.T) {
+	play(t, 3, func(w *world) {
+		sick := w.members[1]
+		sick.step[Log] = hung
+		w.run(2 * falterLimit)
+		if w.expectFit("before the limit", "FFF"); !sick.Faltering() || w.members[0].Faltering() {
+			t.Error("only the hung log should falter")
+		}
+		for _, m := range w.members {
+			m.step[Log] = 3 * falterLimit
+		}
+		w.run(stallLimit)
+		for range 2 * stallLimit / tick {
+			if w.run(tick); sick.Faltering() {
+				t.Fatal("a log falters that is as slow as the others")
+			}
+		}
+	})
+}
+
 func TestStallsAreRelativeToTheQuickestVoter(t *testing.T) {
 	const s = time.Second
 	for _, c := range []struct {

@@ -7,6 +7,8 @@ const (
 	// A step is a stall once it has taken both stallLimit, and stallFactor times the peers' pace.
 	stallLimit  = 2 * time.Second
 	stallFactor = 4
+	// falterLimit takes the place of stallLimit for [Judge.Faltering]. A busy leader's window to a voter lasts about 1 s.
+	falterLimit = 500 * time.Millisecond
 	// StallNotice is how soon after a step has hung the peers know of it.
 	StallNotice = stallLimit + 2*time.Second
 	// recovery is how long a replica stays unfit after a stall, so that one whose
