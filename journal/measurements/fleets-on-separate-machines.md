@@ -105,3 +105,13 @@ The recorder, whose own connections carried little, saw at most 134 ms in the tw
 3. **These machines hold about 50,000** of the Kubernetes fleet, in one run of two. No size that I tried of the other fleets was held.
 
 Four more runs gave no result. One of 94b0fb1 started late, and my script's time limit ended three at 250,000: both fleets on 9055fe2, and Kubernetes on afa046f7 while a host kept 5 of a voter's 8 cores waiting.
+
+## A fourth time: the direct fleet with processors enough for its load
+
+The questions, written before any machine was borrowed. On one machine, the load's eight cores are seconds late in [a dark zone and a rolling restart](failures-at-250000.md), and thin the crowd of a swap.
+
+1. What do these links carry, in bytes and in small packets?
+2. With 30 workers for the load, do five voters hold the direct fleet through a swap with its whole crowd, with clients like etcd's and with ours?
+3. Do they, with two read replicas, hold it through a dark zone and a rolling restart?
+
+That takes seven machines of 8 cores in three zones, each with a disk of 250 MB/s, and ten of 4 cores for the load.

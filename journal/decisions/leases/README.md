@@ -16,3 +16,4 @@ Renewals, the lease clock and keeping leases through trouble.
 | [waiting-for-redials](waiting-for-redials.md) | After an outage, leases wait for clients to dial again | current |
 | [starved-leader-hands-over](starved-leader-hands-over.md) | A starved leader hands over | replaced |
 | [expiring-in-a-stream](expiring-in-a-stream.md) | Ending leases as they run out | current |
+| [room-for-repeats](room-for-repeats.md) | Why a large fleet's keep-alives stayed late for 20 s after an outage | current |

@@ -28,3 +28,27 @@ Advising the heap later does little, since Go maps it 4 MB at a time and pages t
 | After | 112, 111, 116 | 19, 16, 19 | 72, 98, 88 | 612, 629, 645 |
 
 So it saves 5 to 8% of the CPU, and did nothing for the swap's tail.
+
+## A dear heap grows into huge pages
+
+**Problem.** With its leader killed, the direct fleet of 250,000 had reads that waited 0.52 to 0.73 s. I suspected the election, but that was over after 325 ms.
+The late reads were at the dead process, whose sockets stayed open. Linux frees a process's memory first, and then closes its files, the newest first.
+
+| A killed process with | Its last socket closed after |
+|---|---|
+| 15,000 sockets | 248 ms |
+| 2.5 GB in small pages | 304, 435 ms |
+| 2.5 GB in huge pages | 25, 27 ms |
+
+Merging does about 45 MB a second, and rests while a fleet connects. So 13 s into the traffic, a quarter of the [heap](dear-heaps.md) was in huge pages.
+
+**Chosen.** When a heap first becomes dear, the replica allocates its likely full size in pieces of 32 MiB, advises them, and frees them untouched. That answers the objections to the last row above:
+an idle replica never does it, and Go can clear only a piece that was used before. It costs one collection, while the heap is still small.
+
+| `--scene direct --fault kill-leader`, 250,000 machines, in turns on a quiet machine | Held | Longest read, ms | Writes back, ms | CPU a request, µs | Steady read p99, ms | Memory, GB |
+|---|---|---|---|---|---|---|
+| Before | None of three | 524, 567, 679 | 343, 346, 398 | 108, 107, 105 | 28, 32, 23 | 2.3, 2.3, 2.4 |
+| After | Three of three | 405, 384, 453 | 295, 286, 347 | 99, 103, 101 | 21, 22, 25 | 2.4, 2.4, 2.4 |
+
+**Left.** The links to peers are a replica's oldest sockets, so they close last, and the followers act on the leader's silence first. Giving the links the highest descriptors might save 200 ms, and was not tried.
+On a host whose free memory is in fragments, a fault may now wait for the kernel to compact it. That was not measured.
