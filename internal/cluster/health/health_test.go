@@ -143,7 +143,8 @@ func TestALogFaltersBeforeItStallsUnlessAllAreAsSlow(t *testing.T) {
 		sick := w.members[1]
 		sick.step[Log] = hung
 		w.run(2 * falterLimit)
-		if w.expectFit("before the limit", "FFF"); !sick.Faltering() || w.members[0].Faltering() {
+		w.expectFit("before the limit", "FFF")
+		if !sick.Faltering() || w.members[0].Faltering() {
 			t.Error("only the hung log should falter")
 		}
 		for _, m := range w.members {
@@ -151,7 +152,8 @@ func TestALogFaltersBeforeItStallsUnlessAllAreAsSlow(t *testing.T) {
 		}
 		w.run(stallLimit)
 		for range 2 * stallLimit / tick {
-			if w.run(tick); sick.Faltering() {
+			w.run(tick)
+			if sick.Faltering() {
 				t.Fatal("a log falters that is as slow as the others")
 			}
 		}
