@@ -153,8 +153,12 @@ const (
 
 // An EventEncoder writes events as they appear inside a WatchResponse, with no allocation. The zero value is ready for use.
 type EventEncoder struct {
+	// ReferUpTo, unless it is zero, is a revision whose live versions are sent as referrals: see referral.go.
+	ReferUpTo int64
+
 	kind          mvccpb.Event_EventType
 	now, previous version
+	referral      []byte // in place of previous, or nil
 	size          int
 
 	window  window // holds previous
@@ -171,7 +175,13 @@ func (c *EventEncoder) Measure(e Event, r backend.Reader) (size int, err error) 
 	if c.kind != mvccpb.Event_PUT {
 		c.size += tag + protowire.SizeVarint(uint64(c.kind))
 	}
-	if r != nil {
+	c.referral = nil
+	switch {
+	case r == nil:
+	case e.replacesLiveAt(c.ReferUpTo) && kv.ModRevision > r.Mark().Floor:
+		c.referral = e.previous.append(c.scratch[:0])
+		c.size += tag + protowire.SizeBytes(locatorBytes)
+	default:
 		k := keyspaceOf(r)
 		k.window = &c.window
 		if err = k.readPrevious(&c.previous, e, c.scratch[:0]); err != nil {
@@ -191,5 +201,11 @@ func (c *EventEncoder) Append(b []byte) []byte {
 	if c.previous.live() {
 		b = appendVersion(b, EventPreviousField, &c.previous)
 	}
+	if c.Refers() {
+		b = protowire.AppendBytes(protowire.AppendTag(b, EventReferralField, protowire.BytesType), c.referral)
+	}
 	return b
 }
+
+// Refers reports whether the event that was measured last has a referral.
+func (c *EventEncoder) Refers() bool { return c.referral != nil }

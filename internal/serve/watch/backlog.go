@@ -40,6 +40,9 @@ type reading struct {
 	err        error
 }
 
+// countReaders returns how many goroutines may read the file for one backlog.
+func countReaders() int { return min((2*runtime.GOMAXPROCS(0)+2)/3, mostReaders) }
+
 // eachExcerpt lends visit every excerpt from a Want up to the view's revision, in order.
 func eachExcerpt(view *backend.View, want Want, visit func(excerpt []byte) error) error {
 	b := backlog{view: view, want: want}
@@ -47,7 +50,7 @@ func eachExcerpt(view *backend.View, want Want, visit func(excerpt []byte) error
 	if err := b.use(first, visit); err != nil || first.next == 0 { // as when the borrower is level
 		return err
 	}
-	count := min((2*runtime.GOMAXPROCS(0)+2)/3, mostReaders)
+	count := countReaders()
 	unread := make(chan stretch, count*stretchesEach)
 	b.stopped = make(chan struct{})
 	var readers sync.WaitGroup

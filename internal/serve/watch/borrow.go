@@ -90,6 +90,11 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 		return o
 	}
 	defer h.inbox.post(func() { h.promised = h.promised[:len(h.promised)-1] })
+	if asked.Want.PrevKV && h.opts.Ready() && time.Since(h.unresolvedAt) >= referralRest {
+		asked.file = h.opts.Pin()
+		defer asked.file.Release()
+		asked.Want.Holds = asked.file.Mark().Revision
+	}
 	ahead := readAhead{hub: h, began: time.Now(), between: between, used: wait.NewSignal()}
 	rule := func(r ruling) {
 		h.inbox.post(func() { h.accept(asked.Claims, r) })
@@ -109,8 +114,12 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 		ahead.count(x)
 		return h.inbox.post(func() { h.shelve(x, first) }) && o.more && ahead.awaitRoom(asked.Want.From, o.next) && l.err == nil
 	})
-	if errors.Is(err, errStopped) {
+	switch {
+	case errors.Is(err, errStopped):
 		err = nil
+	case errors.Is(err, errUnresolved):
+		h.opts.Logger.Debug("asking peers for previous values too", "reason", err)
+		h.unresolvedAt, l.more, err = time.Now(), true, nil
 	}
 	l.more, l.err = l.more || o.more, errors.Join(l.err, refusal, err)
 	return o

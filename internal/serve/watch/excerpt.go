@@ -44,6 +44,7 @@ type excerpt struct {
 type lentEvent struct {
 	revision    int64
 	deleted     bool
+	refers      bool // it has a referral in place of its previous value
 	key, keyEnd int32
 	// Its fields begin at body. The previous value, if there is one, is all from previous on.
 	body, previous int32
@@ -57,7 +58,7 @@ func parseExcerpt(frame []byte, want Want) (*excerpt, error) {
 	for fields := (schema.Fields{Rest: frame}); fields.Next() && fields.Number == state.EventsField; {
 		end := len(frame) - len(fields.Rest)
 		event, ok := parseEvent(fields.Bytes, end)
-		if !ok {
+		if !ok || event.refers && (!want.PrevKV || want.Holds == 0) {
 			return nil, errBadExcerpt
 		}
 		event.start[x.form(true)], event.end[x.form(true)] = int32(eventsEnd), int32(end)
@@ -77,6 +78,10 @@ func parseEvent(body []byte, end int) (e lentEvent, ok bool) {
 	e.body = int32(end - len(body))
 	fields := schema.Fields{Rest: body}
 	for e.previous = e.body; fields.Next() && fields.Number != state.EventPreviousField; {
+		if fields.Number == state.EventReferralField {
+			e.refers = true
+			break
+		}
 		e.previous = int32(end - len(fields.Rest))
 		switch fields.Number {
 		case state.EventTypeField:

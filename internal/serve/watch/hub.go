@@ -95,6 +95,9 @@ type Hub struct {
 	// Lender serves peers from the file.
 	Lender Lender
 
+	// unresolvedAt is when a referral last failed. It is owned by the goroutine that borrows.
+	unresolvedAt time.Time
+
 	// Owned by Run.
 	current  *cohort // the watchers that are not behind
 	streams  map[*Stream]struct{}

@@ -28,6 +28,9 @@ const (
 type Want struct {
 	From   int64
 	PrevKV bool
+	// Holds, unless it is zero, is the revision of the borrower's file, from which it resolves referrals.
+	// A lender of release 5 ignores it.
+	Holds int64
 	// Within, unless it is nil, has the only keys that the borrower needs.
 	Within schema.SpanSet
 	// AuthRevision names the permissions that the hub's watchers were checked against.
@@ -52,16 +55,24 @@ func (hugeRevision) Unwrap() error { return errHugeRevision }
 
 // appendEvents adds those of a Want's first revisions before end, and returns the first that it left out.
 func appendEvents(b []byte, r backend.Reader, want Want, end int64, mostBytes int) (_ []byte, next int64, err error) {
-	e := encoder{reader: r}
+	e := encoder{reader: r, writer: state.EventEncoder{ReferUpTo: want.Holds}}
+	referred := 0 // about the bytes that the borrower will add
 	next, err = readRevisions(historyIn(r), want.From, min(end, want.From+passEvents), passEvents,
-		func(int64) bool { return len(b) >= excerptBytes-excerptSlack || e.err != nil },
+		func(int64) bool { return len(b)+referred >= excerptBytes-excerptSlack || e.err != nil },
 		func(event state.Event) {
 			switch {
 			case e.err != nil, want.Within != nil && !want.Within.Holds(event.Kv.Key):
 			case len(b) > mostBytes:
 				e.fail(hugeRevision{event.Kv.ModRevision, string(event.Kv.Key)})
 			default:
+				start := len(b)
+				if start+referred >= excerptBytes { // so that the borrower adds little to a large revision
+					e.writer.ReferUpTo = 0
+				}
 				b = e.append(b, event, want.PrevKV)
+				if e.writer.Refers() {
+					referred += len(b) - start
+				}
 			}
 		})
 	return b, next, cmp.Or(err, e.err)

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/gob"
 	"errors"
+
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A Line is a connection between a borrower and a lender, for one request at a time.
@@ -26,6 +28,8 @@ type request struct {
 	Claims []watchedRanges
 	// Unpacks says that excerpts may come compressed. Release 5 compresses nothing without it.
 	Unpacks bool
+
+	file *backend.View // the borrower's, if the Want has its revision
 }
 
 // A source answers a request. It passes on the ruling, if its peer gives one,
@@ -50,24 +54,39 @@ func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) b
 		return cmp.Or(err, errBadRuling)
 	}
 	rule(r)
+	return takeExcerpts(line, asked, take)
+}
+
+// takeExcerpts reads ahead of take only while excerpts are being resolved.
+func takeExcerpts(line Line, asked request, take func(*excerpt) bool) error {
+	resolving := resolutions{view: asked.file}
+	defer resolving.wait()
 	for want := asked.Want; ; {
-		if frame, err = line.ReadFrame(); err != nil {
-			return err
-		}
-		if frame, err = decompressExcerpt(frame); err != nil {
-			return err
-		}
-		x, err := parseExcerpt(frame, want)
+		x, err := readExcerpt(line, want)
 		if err != nil {
-			return err
+			return cmp.Or(resolving.handOver(0, take), err)
 		}
-		more := x.more
-		if want.From = x.through + 1; !take(x) && more {
-			return errStopped
-		} else if !more {
-			return nil
+		want.From = x.through + 1
+		last := !x.more
+		resolving.begin(x)
+		if last {
+			return resolving.handOver(0, take)
+		}
+		if err := resolving.handOver(countReaders(), take); err != nil {
+			return err
 		}
 	}
+}
+
+func readExcerpt(line Line, want Want) (*excerpt, error) {
+	frame, err := line.ReadFrame()
+	if err != nil {
+		return nil, err
+	}
+	if frame, err = decompressExcerpt(frame); err != nil {
+		return nil, err
+	}
+	return parseExcerpt(frame, want)
 }
 
 // encode uses gob because it keeps names that are not valid UTF-8 as they are.

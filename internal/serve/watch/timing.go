@@ -8,6 +8,8 @@ const (
 	headTurn = 50 * time.Millisecond
 	// requestTurn is how long a request waits for its watchers: for one excerpt, or in all if others have none.
 	requestTurn = 250 * time.Millisecond
+	// referralRest is how long peers are asked for whole events, once this replica has lacked a previous value.
+	referralRest = 30 * time.Second
 )
 
 // For disown.go.
