@@ -35,7 +35,7 @@ type caller struct {
 	conn client.Conn
 }
 
-func dial(t *testing.T, target client.Target, stock bool) caller {
+func dial(t testing.TB, target client.Target, stock bool) caller {
 	t.Helper()
 	dialer := newDialer(t, target, stock)
 	conn, err := connect(t, dialer)
@@ -45,7 +45,7 @@ func dial(t *testing.T, target client.Target, stock bool) caller {
 	return caller{dialer.Loop, conn}
 }
 
-func newDialer(t *testing.T, target client.Target, stock bool) client.Dialer {
+func newDialer(t testing.TB, target client.Target, stock bool) client.Dialer {
 	t.Helper()
 	loop, err := client.NewLoop()
 	if err != nil {
@@ -57,7 +57,7 @@ func newDialer(t *testing.T, target client.Target, stock bool) client.Dialer {
 	return client.Dialer{Loop: loop, Target: target, Stock: stock, Loopback: net.IPv4(127, 0, 0, 2)}
 }
 
-func connect(t *testing.T, dialer client.Dialer) (client.Conn, error) {
+func connect(t testing.TB, dialer client.Dialer) (client.Conn, error) {
 	var conn client.Conn
 	done := make(chan error)
 	dialer.Loop.Post(func() {
@@ -83,11 +83,18 @@ func (c caller) call(method string, request, reply proto.Message) error {
 }
 
 func TestCallsStreamsAndFailures(t *testing.T) {
-	for name, kind := range map[string]struct{ tls, stock bool }{"lean": {}, "lean TLS": {tls: true}, "stock TLS": {true, true}} {
+	kinds := map[string]struct{ tls, stock, apart bool }{
+		"lean": {}, "lean TLS": {tls: true}, "stock TLS": {tls: true, stock: true},
+		"apart": {apart: true}, "apart TLS": {tls: true, apart: true},
+	}
+	for name, kind := range kinds {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			servers := clustertest.Start(t, cluster.Options{Size: 1, TLS: kind.tls})
 			c := dial(t, client.Target{Endpoints: servers.Endpoints(), CAFile: servers.CAFile()}, kind.stock)
+			if kind.apart {
+				c.loop.Post(func() { client.ReadApart(c.conn) })
+			}
 
 			// A megabyte is many windows' worth, in both directions.
 			key, value := []byte("key"), dataset.Text(1, 1<<20)

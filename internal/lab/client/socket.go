@@ -25,11 +25,16 @@ type socket struct {
 	drained    bool // the last read emptied the kernel's buffer
 	allowance  int  // what may still be read in this visit
 	ending     bool // the end follows whatever is left to read
+	// apart, if it is set, does all the reading.
+	apart *apartReader
 }
 
 // Read returns EAGAIN when there is nothing to read. That counts as temporary,
 // so crypto/tls keeps its partial record and can be asked again.
 func (s *socket) Read(p []byte) (int, error) {
+	if s.apart != nil {
+		return s.apart.raw.Read(p)
+	}
 	for {
 		n, err := s.readSome(p)
 		if s.awaitInput == nil || !errors.Is(err, unix.EAGAIN) || !s.awaitInput() {
@@ -83,10 +88,22 @@ func transfer(call uintptr, fd int, p []byte) (int, error) {
 
 // receive reads plain text, and returns EAGAIN when there is no more.
 func (s *socket) receive(p []byte) (int, error) {
-	if s.tls != nil {
+	switch {
+	case s.apart != nil:
+		return s.receiveApart(p)
+	case s.tls != nil:
 		return s.tls.Read(p)
 	}
 	return s.Read(p)
+}
+
+func (s *socket) receiveApart(p []byte) (int, error) {
+	if s.allowance <= 0 {
+		return 0, unix.EAGAIN
+	}
+	n, err := s.apart.take(p)
+	s.drained, s.allowance = n == 0, s.allowance-n
+	return n, err
 }
 
 // send writes what was left over, and then the given plain text.
@@ -106,4 +123,9 @@ func (s *socket) send(p []byte) (err error) {
 	return err
 }
 
-func (s *socket) close() { _ = unix.Close(s.fd) }
+func (s *socket) close() {
+	if s.apart != nil {
+		s.apart.stop()
+	}
+	_ = unix.Close(s.fd)
+}

@@ -29,11 +29,11 @@ type agent struct {
 	shard        *shard
 	number       int
 	team         []*agent // whose connections it may borrow
-	observer     bool
 	home         string
 	link         *link // nil while it is not connected
 	dialling     bool  // its home
 	hasConnected bool
+	observer     bool
 	joined       bool // it has had all its watches once
 
 	watchers  []*watcher
@@ -151,6 +151,9 @@ func (a *agent) setLink(l *link) {
 }
 
 func (a *agent) connected(l *link) {
+	if a.observer {
+		client.ReadApart(l.Conn)
+	}
 	a.setLink(l)
 	if a.isSample() {
 		l.sample = a.shard
