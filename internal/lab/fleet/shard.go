@@ -174,7 +174,8 @@ func (s *shard) joinStage(chains int, start func(chain int), remaining func() in
 			return 0
 		}
 		// A list of millions of keys outlasts the patience, so its pages count as progress too.
-		return remaining() + max(s.Observers*s.Data.Keys()/bulkPage-s.pages, 0)
+		mostPages := s.Observers * (s.Data.Keys()/bulkPage + s.Data.Groups)
+		return remaining() + max(mostPages-s.pages, 0)
 	})
 	if left > 0 {
 		return errors.Join(ErrStalled, obstacle)
