@@ -166,6 +166,7 @@ func (u *update) changeMembers(body []byte) ([]Member, error) {
 	if members, err = roster(members).changed(change); err != nil {
 		return nil, err
 	}
+	roster(members).dateSuccession(ReplacementIn(before), u.batch.Mark().Index)
 	for _, m := range before {
 		if Lists(members, m.ID) {
 			continue

@@ -25,6 +25,8 @@ type Holder struct {
 	ID       uint64   `json:"id"`
 	Name     string   `json:"name,omitempty"`
 	PeerURLs []string `json:"peerURLs,omitempty"`
+	// Until is the index at which it left. A member that joined at its URLs after that is another.
+	Until uint64 `json:"until,omitempty"`
 }
 
 // A Replacement has the IDs of a member that is to leave, and of the heir that takes its place.
@@ -70,5 +72,13 @@ func (r roster) redirectHeir(old, next uint64) {
 			heir.Replaces = next
 			heir.Spare = heir.Spare && next != 0
 		}
+	}
+}
+
+// dateSuccession notes when the old member of a replacement left.
+func (r roster) dateSuccession(ended Replacement, index uint64) {
+	if i := r.index(ended.Heir); i >= 0 && r[i].Replaces == 0 {
+		holders := r[i].Formerly
+		holders[len(holders)-1].Until = index
 	}
 }

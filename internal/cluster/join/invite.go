@@ -80,10 +80,14 @@ func (l *listener) serve(_ context.Context, from peer.Identity, body []byte) ([]
 	if err := json.Unmarshal(body, &got); err != nil || from.Cluster == 0 || l.store != 0 && got.Store != l.store {
 		return nil, err
 	}
+	l.hear(got.Members)
+	return nil, nil
+}
+
+func (l *listener) hear(members []state.Member) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.members, l.heard, l.mismatch = got.Members, time.Now(), nil
-	return nil, nil
+	l.members, l.heard, l.mismatch = members, time.Now(), nil
 }
 
 // hearIncompatible takes a member that cannot send an invitation to have sent one.

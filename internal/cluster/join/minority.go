@@ -16,7 +16,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// VetGrowth refuses a change that adds a voter, if that leaves members who could
+// VetGrowth refuses a change that adds or replaces a voter, if that leaves members who could
 // found a cluster by themselves without a majority. It asks every member.
 func (s *starter) VetGrowth(ctx context.Context, change state.MemberChange) error {
 	adds := change.Kind == state.MemberAdd || change.Kind == state.MemberAddHeir
@@ -29,22 +29,30 @@ func (s *starter) VetGrowth(ctx context.Context, change state.MemberChange) erro
 	}
 	members := renamed(self.Members, self.ID, self.Name)
 	after := slices.Clone(members)
+	if change.Kind == state.MemberAddHeir {
+		after = slices.DeleteFunc(after, func(m state.Member) bool { return m.ID == change.ID || m.Replaces == change.ID })
+	}
 	if adds {
 		after = append(after, change.Member)
 	} else if i := slices.IndexFunc(after, func(m state.Member) bool { return m.ID == change.ID }); i >= 0 {
 		after[i].Learner = false
 	}
-	if len(futureVoters(after)) == len(futureVoters(members)) {
+	if change.Kind != state.MemberAddHeir && len(futureVoters(after)) == len(futureVoters(members)) {
 		return nil
 	}
 	told := settingsIn(self, s.survey(ctx, s.othersURLs(nil, members)))
+	replaced := func(name string) bool {
+		return !isListed(after, name) && (isListed(members, name) || wasReplaced(members, name))
+	}
 	for _, founders := range told {
 		// A founder that does not answer may have the same settings.
+		// So may one that was replaced, and runs on as a read replica.
 		agrees := func(name string) bool {
 			theirs, answered := told[name]
-			return slices.Equal(theirs, founders) || !answered && isListed(after, name)
+			return slices.Equal(theirs, founders) || !answered && (isListed(after, name) || replaced(name))
 		}
-		if isMinority(founders, after) && all(founders, agrees) {
+		voting := slices.DeleteFunc(slices.Clone(founders), replaced)
+		if (isMinority(voting, after) || len(voting) == 0 && len(founders) > 0) && all(founders, agrees) {
 			return status.Errorf(codes.FailedPrecondition, "swapline: %s, and then try again", unsafeSettings(founders))
 		}
 	}
@@ -129,6 +137,11 @@ func futureVoters(members []state.Member) []state.Member {
 
 func isListed(members []state.Member, name string) bool {
 	return slices.ContainsFunc(members, func(m state.Member) bool { return m.Name == name })
+}
+
+func wasReplaced(members []state.Member, name string) bool {
+	hadPlace := func(h state.Holder) bool { return h.Name == name }
+	return slices.ContainsFunc(members, func(m state.Member) bool { return slices.ContainsFunc(m.Formerly, hadPlace) })
 }
 
 func all(names []string, holds func(string) bool) bool {

@@ -40,15 +40,16 @@ func (s Settings) inherits(members []state.Member) bool {
 }
 
 // Succeeded reports whether one of the members has the place that a replica with this ID, or at these URLs, once had.
-func Succeeded(members []state.Member, id uint64, peerURLs []string) bool {
-	wasIt := func(h state.Holder) bool { return h.ID == id || peer.Overlap(h.PeerURLs, peerURLs) }
+// since is an index at which that replica was a member, or zero for an empty disk.
+func Succeeded(members []state.Member, id, since uint64, peerURLs []string) bool {
+	wasIt := func(h state.Holder) bool { return h.ID == id || since <= h.Until && peer.Overlap(h.PeerURLs, peerURLs) }
 	return slices.ContainsFunc(members, func(m state.Member) bool { return slices.ContainsFunc(m.Formerly, wasIt) })
 }
 
 // follows reports whether an empty disk is to be a read replica of the cluster that gave these answers.
 func (s situation) follows(cluster []answer) bool {
 	members := slices.MaxFunc(cluster, func(a, b answer) int { return cmp.Compare(a.AsOf, b.AsOf) }).Members
-	changesRole := s.Region != "" || s.disk.Reassigned || Succeeded(members, s.disk.Member, s.PeerURLs)
+	changesRole := s.Region != "" || s.disk.Reassigned || Succeeded(members, s.disk.Member, 0, s.PeerURLs)
 	return changesRole && !s.listedIn(members)
 }
 

@@ -57,6 +57,7 @@ func newStarter(on surveyor) *starter {
 	s.listener.period = on.network.Stretch(peer.Address{}, listeningPeriod(on.PeerURLs), 0) * time.Duration(max(1, len(on.PeerURLs)))
 	on.network.HandleCall(peer.CallNodeStatus, s.serveStatus)
 	on.network.HandleCall(peer.CallInvite, s.listener.serve)
+	on.network.HandleCall(peer.CallRemind, s.serveReminder)
 	on.network.OnIncompatible(s.listener.hearIncompatible)
 	return s
 }

@@ -54,6 +54,12 @@ const (
 	inquiryInterval = 500 * time.Millisecond
 )
 
+// For reminder.go.
+const (
+	// reminderRest is how often a member looks whether it has anybody to call.
+	reminderRest = time.Second
+)
+
 // listeningPeriod is how long a surviving member may take to reach a replica that
 // has just started. Between machines, its dial may be waiting to resend a lost SYN.
 func listeningPeriod(peerURLs []string) time.Duration {

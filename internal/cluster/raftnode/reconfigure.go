@@ -72,7 +72,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	n.writer.saveCommit(index)
 	n.peers.membership.Store(&roster{members, index})
 	n.links.setMembers(members, index)
-	switch own := membership(members, n.id, n.PeerURLs, n.Region != ""); own {
+	switch own := membership(members, n.id, n.greeter.greeting()); own {
 	case replyWelcome:
 	case replyRemoved, replySucceeded: // it may be the only one that knows (see commits.go)
 		n.Logger.Info("this member has been removed, and stops once another has saved that")

@@ -10,9 +10,8 @@ import (
 // A Standing is what this node knows of one member, which may be itself.
 type Standing struct {
 	state.Member
-	// Heard is set while its reports arrive here, and HeardByPeer while they arrive at another member.
-	Heard, HeardByPeer bool
-	Proven, Fit        bool
+	// Heard is set while its reports arrive here.
+	Heard, Proven, Fit bool
 	// CaughtUp is set by a leader, for a learner that it could promote.
 	CaughtUp bool
 }
@@ -27,11 +26,6 @@ func (n *Node) Standings() (all []Standing) {
 			s := Standing{Member: m, Heard: heard, Proven: heard && !report.Unproven, Fit: n.Health.IsFit(m.ID)}
 			if m.ID == n.id {
 				s.Heard, s.Proven, s.Fit = true, n.Proven(), n.Health.Fit() && !n.Health.Leaving()
-			}
-			for id, other := range reports {
-				if !m.Learner && id != m.ID && other.Unheard&health.SetOf(m.ID, n.voters) == 0 {
-					s.HeardByPeer = true
-				}
 			}
 			s.CaughtUp = leads && m.Learner && n.changes.fitToVote(m)
 			all = append(all, s)

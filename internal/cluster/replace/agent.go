@@ -54,6 +54,8 @@ type Options struct {
 	Node *raftnode.Node
 	// Working reports whether this replica hears a leader that has a majority, or an upstream that does.
 	Working func() bool
+	// OpenCounter fails if this replica could not keep a voter's counter.
+	OpenCounter func() error
 	// Migrating reports whether the cluster still follows an etcd.
 	Migrating func() bool
 	// ReadReplicas returns those that are running.
@@ -73,8 +75,12 @@ type Agent struct {
 	steps *prometheus.CounterVec
 
 	mu sync.Mutex
-	// silent says for how long a member has not heard each other one.
-	silent map[uint64]time.Duration
+	// silent has the members that this one does not hear, and heard says when it last did hear each.
+	silent silences
+	heard  map[uint64]time.Time
+	// refusal is why a spare's change of members was refused at refusedAt.
+	refusal   string
+	refusedAt time.Time
 	// offers are those that a leader has had since ledSince, by the spares' IDs.
 	offers   map[uint64]offer
 	ledSince time.Time

@@ -1,6 +1,7 @@
 package replace
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,7 +27,7 @@ func (a *Agent) candidacy() candidate {
 	own.ID = a.Store.Identity().Member
 	if a.NeverVotes != "" {
 		own.Obstacle = "it has " + a.NeverVotes
-	} else if err := vfs.RequireLastingIdentity(a.Store.Dir.Path()); err != nil {
+	} else if err := cmp.Or(vfs.RequireLastingIdentity(a.Store.Dir.Path()), a.OpenCounter()); err != nil {
 		own.Obstacle = err.Error()
 	}
 	return own

@@ -6,9 +6,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -110,10 +112,14 @@ func (a *Agent) hearOffer(ctx context.Context, spare offer) (verdict, error) {
 		spare.unreachable = "the leader gets no answer from it at its peer URL"
 	}
 	spare.came = time.Now()
+	answer := a.situation().judge(spare)
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	a.offers[spare.ID] = spare
-	a.mu.Unlock()
-	return a.situation().judge(spare), nil
+	if answer.State == spareChosen && time.Since(a.refusedAt) < offerLifetime {
+		answer = verdict{spareBlocked, a.refusal}
+	}
+	return answer, nil
 }
 
 // noteLead reports whether this member leads, and drops the offers that no longer count.
@@ -148,5 +154,11 @@ func (a *Agent) takeSpare(ctx context.Context, now situation, best choice) error
 	if _, err := a.interview(ctx, best.spare.Member); err != nil {
 		return err
 	}
-	return a.begin(ctx, now, addSpare, best.old, best.spare.candidate)
+	err := a.begin(ctx, now, addSpare, best.old, best.spare.candidate)
+	if status.Code(err) == codes.FailedPrecondition {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.refusal, a.refusedAt = strings.TrimPrefix(status.Convert(err).Message(), "swapline: "), time.Now()
+	}
+	return err
 }

@@ -1,6 +1,6 @@
 package replace
 
-// This file has a member's part: each one times the others' silence, and the leader takes the steps.
+// This file has a member's loop, in which the leader takes the steps.
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 func (a *Agent) runMember(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: complaintInterval}
 	for interval, looked := idleInterval, time.Now(); wait.Beat(ctx, interval); {
-		a.countSilence(min(time.Since(looked), longestTick))
+		confirmed := a.countSilence(ctx, min(time.Since(looked), longestTick))
 		looked, interval = time.Now(), idleInterval
 		now := a.situation()
 		if _, _, underWay := now.underWay(); underWay {
@@ -28,30 +28,10 @@ func (a *Agent) runMember(ctx context.Context) {
 			a.news.Store(new(""))
 			continue
 		}
-		if err := a.lead(ctx, now); err != nil && ctx.Err() == nil {
+		if err := a.lead(ctx, now, confirmed); err != nil && ctx.Err() == nil {
 			complaints.Do(func() { a.Logger.Warn("a step in replacing a voter failed, and will be tried again", "error", err) })
 		}
 	}
-}
-
-// countSilence runs on every member, so that a new leader need not start again.
-// The count stands still while the fault may be this member's own.
-func (a *Agent) countSilence(elapsed time.Duration) {
-	standings, working := a.Node.Standings(), a.Working()
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	silent := map[uint64]time.Duration{}
-	for _, m := range standings {
-		before, wasUnheard := a.silent[m.ID]
-		switch {
-		case m.Heard:
-		case wasUnheard && working && !m.HeardByPeer:
-			silent[m.ID] = before + elapsed
-		default:
-			silent[m.ID] = before
-		}
-	}
-	a.silent = silent
 }
 
 func (a *Agent) situation() situation {
@@ -61,7 +41,7 @@ func (a *Agent) situation() situation {
 	defer a.mu.Unlock()
 	for _, m := range standings {
 		var silent time.Duration
-		if !m.Heard && !m.HeardByPeer {
+		if !m.Heard {
 			silent = a.silent[m.ID]
 		}
 		now.members = append(now.members, member{m, silent})
@@ -86,9 +66,9 @@ func (a *Agent) obstacle() string {
 	return ""
 }
 
-// lead takes at most one step.
-func (a *Agent) lead(ctx context.Context, now situation) error {
-	if best, ok := now.choose(a.collectedOffers()); ok {
+// lead takes at most one step. It calls on a spare only if the other members have confirmed each silence.
+func (a *Agent) lead(ctx context.Context, now situation, confirmed bool) error {
+	if best, ok := now.choose(a.collectedOffers()); ok && confirmed {
 		return a.takeSpare(ctx, now, best)
 	}
 	old, heir, underWay := now.underWay()

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -121,13 +122,18 @@ func (s *Switch) Conclude(cause error) error {
 	disk, id := s.Store.Dir.Live(), s.Store.Identity()
 	succeeded := errors.Is(cause, raftnode.ErrSucceeded)
 	removed := errors.Is(cause, raftnode.ErrRemoved)
+	var own state.Member
+	if i := slices.IndexFunc(id.Members, func(m state.Member) bool { return m.ID == id.Member }); i >= 0 {
+		own = id.Members[i]
+	}
+	wasHeir := len(own.Formerly) > 0
 	switch consent := s.admission.Load(); {
-	case succeeded && !s.retiring.Load():
+	case (succeeded || removed && wasHeir && !own.Learner && s.Region == "") && !s.retiring.Load():
 		// A read replica drops what it does not know to be committed, and this disk may be the last that has a write.
 		successor := s.BlankReadReplica(id.Cluster, id.Members)
-		reason := "another replica took this voter's place while it was away, so it goes on as a read replica"
+		reason := "this voter has been replaced or removed, so it goes on as a read replica"
 		return &store.Doubt{Reason: reason, Witness: true, Successor: &successor}
-	case succeeded, removed && (s.Region != "" || id.Reassigned):
+	case succeeded, removed && (s.Region != "" || id.Reassigned || wasHeir):
 		s.Logger.Info("this member has been removed, and becomes a read replica")
 		return cmp.Or(s.BecomeReadReplica(disk), join.ErrNewRole)
 	case cause == nil && consent != nil:

@@ -31,6 +31,24 @@ func (o operator) startHeir(zone string, after time.Duration) *machine {
 	return m
 }
 
+func (o operator) dropStoreID() {
+	o.Init, o.storeID = false, 0
+	for _, m := range o.machines {
+		m.config.StoreID = 0
+	}
+}
+
+// replaceRunning gives each voter an heir, and returns those.
+func (o operator) replaceRunning(voters ...*machine) (heirs []*machine) {
+	for _, old := range voters {
+		heir := o.startHeir("", 0)
+		o.replace(heir, old, heir)
+		o.awaitReadReplica(old, o.write(heir))
+		heirs = append(heirs, heir)
+	}
+	return heirs
+}
+
 // installInZones gives each voter one of these zones.
 func (o operator) installInZones(zones ...string) {
 	for i, m := range o.voters() {
@@ -78,14 +96,13 @@ func TestEveryMachineRestartsWithItsOldSettingsAfterAllVotersAreReplaced(t *test
 	for _, storeID := range []bool{true, false} {
 		t.Run(fmt.Sprint("storeID=", storeID), func(t *testing.T) {
 			playStory(t, 0, func(o operator) {
-				o.Init = storeID
 				if !storeID {
-					o.storeID = 0
-					for _, m := range o.machines {
-						m.config.StoreID = 0
-					}
+					o.dropStoreID()
 				}
 				o.install(torture.Load{})
+				o.machines[2].config.Existing = true
+				o.restart(o.machines[2])
+				o.awaitProven(o.voters()...)
 				voters := slices.Clone(o.voters())
 				emptyEachInTurn := func() {
 					for _, m := range voters {
@@ -233,9 +250,8 @@ func TestTheSpareOfTheSameZoneActsAndNoSoonerThanItsTime(t *testing.T) {
 	})
 }
 
-// beginSlowSpare returns a spare that has been chosen, and will take long to become a learner.
-func (o operator) beginSlowSpare(lost *machine) *machine {
-	spare := o.startHeir("", spareAfter)
+// beginSlowSpare returns once a spare has been chosen. It will take long to become a learner.
+func (o operator) beginSlowSpare(spare, lost *machine) {
 	spare.openTime.Store(int64(3 * spareAfter))
 	o.crash(lost)
 	o.await(spare, "be chosen", func(context.Context) error {
@@ -244,23 +260,24 @@ func (o operator) beginSlowSpare(lost *machine) *machine {
 		}
 		return nil
 	})
-	return spare
 }
 
 // Promises: replace-3.
 func TestAVoterThatReturnsBeforeItsSpareHasCaughtUpKeepsItsPlace(t *testing.T) {
 	playStory(t, 0, func(o operator) {
+		spare, lost := o.machines[1], o.machines[2] // the spare has a voter's settings
+		spare.config.SpareAfter = spareAfter
 		o.install(torture.Load{})
-		lost := o.machines[2]
-		id := o.votingID(lost)
-		spare := o.beginSlowSpare(lost)
+		heir, id := o.replaceRunning(spare)[0], o.votingID(lost)
+		o.beginSlowSpare(spare, lost)
 		time.Sleep(2 * time.Second)
 		o.start(lost)
 		o.awaitReadReplica(spare, o.write(lost))
 		time.Sleep(8 * spareAfter)
 		o.awaitReadReplica(spare, o.write(lost))
-		o.requireMembers(o.machines...)
+		o.requireMembers(o.machines[0], heir, lost)
 		o.require(o.votingID(lost) == id, "the voter has a new ID")
+		o.require(o.kept(spare) == 0, "the spare has given up its disk")
 	})
 }
 
@@ -271,7 +288,8 @@ func TestAnotherSpareOrAnOperatorTakesOverFromASpareThatDies(t *testing.T) {
 			playStory(t, 0, func(o operator) {
 				o.install(torture.Load{})
 				at, lost := o.machines[0], o.machines[2]
-				first := o.beginSlowSpare(lost)
+				first := o.startHeir("", spareAfter)
+				o.beginSlowSpare(first, lost)
 				time.Sleep(2 * time.Second)
 				o.crash(first)
 				second := o.startHeir("", after)
@@ -393,5 +411,91 @@ func TestAVoterIsReplacedBesideAStandbyWhichThenTakesOver(t *testing.T) {
 		r.promote()
 		o.awaitVoters(r.standby.machines...)
 		o.awaitReadReplica(heir, o.write(at))
+	})
+}
+
+// On empty disks, the three would bootstrap another cluster beside a majority of heirs.
+//
+// Promises: join-2.
+func TestVotersThatCouldBootstrapAreNotReplacedDownToAMinority(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.dropStoreID()
+		o.install(torture.Load{})
+		stays, lost := o.machines[1], o.machines[2]
+		o.replaceRunning(o.machines[0])
+		spare := o.startHeir("", spareAfter)
+		o.crash(lost)
+		o.awaitNews(spare, "--initial-cluster-state existing")
+		err := o.call(func(ctx context.Context) error {
+			_, err := tryReplace(ctx, stays, lost, spare)
+			return err
+		})
+		o.require(strings.Contains(fmt.Sprint(err), "a second cluster"), "the command gives %v", err)
+
+		o.crash(stays)
+		o.must(stays.StartAsExisting())
+		o.awaitHeir(stays, lost, spare)
+	})
+}
+
+// Promises: replace-2.
+func TestReplacedVotersFindTheStoreThoughNoneWhomTheyKnowStillVotes(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		away, heir := o.machines[2], o.startHeir("", 0)
+		earlier := picturesOf(o.machines[:2])
+		o.crash(away)
+		o.replace(heir, away, heir)
+		o.replaceRunning(o.machines[:2]...)
+		saved := o.write(heir)
+		allFollow := func(machines ...*machine) {
+			o.start(machines...)
+			for _, m := range machines {
+				o.awaitReadReplica(m, saved)
+			}
+		}
+		allFollow(away)
+		for _, p := range earlier {
+			o.revertUnseen(p)
+		}
+		allFollow(o.machines[:2]...)
+		o.wipe(o.machines...)
+		allFollow(o.machines...)
+	})
+}
+
+// Promises: replace-3.
+func TestNoSpareActsForAMemberThatOnlyTheLeaderDoesNotHear(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		leader, unheard := o.machines[0], o.machines[2]
+		o.startHeir("", 2*spareAfter)
+		o.makeLeader(leader, o.voters())
+		o.connect([]*machine{leader}, []*machine{unheard}, cluster.Link{Cut: cluster.BlackHole})
+		for range 4 { // short outages do not add up
+			o.crash(unheard)
+			time.Sleep(spareAfter)
+			o.start(unheard)
+			time.Sleep(spareAfter)
+		}
+		o.requireMembers(o.machines...)
+	})
+}
+
+func TestAMemberThatIsAddedAtAReplacedVotersAddressExitsOnceRemoved(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		again := o.machines[0]
+		at := o.replaceRunning(again)[0]
+		o.wipe(again)
+		o.await(at, "add a member", func(ctx context.Context) error { return tryAdd(ctx, at, again.PeerURL(), false) })
+		o.start(again)
+		o.remove(at, again)
+		o.await(again, "exit", func(context.Context) error {
+			if again.Running() {
+				return errors.New("it runs")
+			}
+			return nil
+		})
 	})
 }

@@ -90,7 +90,7 @@ func Open(o Options) (_ *Store, err error) {
 		return nil, err
 	}
 	if hasIdentity && id.ReadReplica != o.ReadReplica {
-		return nil, roleMismatch(o)
+		return nil, roleMismatch(o, id)
 	}
 	if id.Member == 0 && !o.ReadReplica {
 		if err := vfs.RequireLastingIdentity(o.Dir.Path()); err != nil {
@@ -169,7 +169,11 @@ func Open(o Options) (_ *Store, err error) {
 	return s, s.UpdateIdentity(func(id *datadir.Identity) { id.WasMember = false })
 }
 
-func roleMismatch(o Options) error {
+func roleMismatch(o Options, id datadir.Identity) error {
+	if o.ReadReplica && id.Seed != nil {
+		return fmt.Errorf("%s is to bootstrap a cluster: drop --follow, and give every voter one --initial-cluster "+
+			"that lists them all", o.Dir.Path())
+	}
 	if o.ReadReplica {
 		return fmt.Errorf("%s belongs to a cluster member: drop --follow, or give the read replica a new --data-dir", o.Dir.Path())
 	}

@@ -36,9 +36,13 @@ The design wanted this outside the core, on public calls. The rules are in a pac
 - **The kept disk was first marked as after a fork.** That mark also means "this history is lost", so the replica ended watches that resumed just past its old revision as compacted. One seed of the first 100 showed it. The disk now has a mark of its own.
 - **What a replacement leaves behind held up a later `accept`.** The heir's listing as a read replica came back once it moved or left, and the kept disk soon was too old to compare. Four of the first 100 fresh seeds showed one or the other. A promotion now drops the listing, and a kept disk that was compared on its return needs no second proof.
 - **The greeting's test of histories seemed enough.** Only the replica that is ahead has the digest at the other's last entry, and members no longer greet a removed one. So the old voter now compares too, before it gives way. This was found by reading.
-- **A stated time of silence was reset by any peer's word.** Peers report whom they hear as bits in the order of the voters, which shift when one is removed. That would have restarted the wait for a zone's second voter. Such a word now only pauses the count. This too was found by reading.
+- **Peers' reports seemed to say who is heard.** They do so by bits in the order of the voters, which shift when one is removed, so their word only paused the count of silence. Short outages behind one broken link then added up. The leader now asks each member when it last heard the silent one.
+- **A replaced voter seemed as good as gone.** But it runs on, with settings that can bootstrap. Once all three were replaced and emptied, they began a second cluster. A replacement that leaves such voters a minority is now refused, as growth is. Only calling their addresses would not hold in a partition.
+- **It also seemed sure to reach a voter that it knows.** After further replacements it does not, and waited for good. The leader now keeps calling its address.
+
+The last three were found by a model-run test of the first version, 47c3dcf2, by a reader who had not written it.
 
 ## Checks
 
 The model of rollbacks already had any change of voters at any time, which covers a spare's. It gained the step in which a replaced voter gives way, and a planted bug that skips the test.
-The simulator has three faults and twelve fixed stories. `swapline torture` has none: its rig and checker take each node's role as fixed. A test on processes runs its load through a replacement instead.
+The simulator has three faults and sixteen fixed stories. `swapline torture` has none: its rig and checker take each node's role as fixed. A test on processes runs its load through a replacement instead.
