@@ -51,6 +51,8 @@ func (r *Reader) Inspect(ctx context.Context, req proto.Message) (proto.Message,
 	if !r.file.verdict().TrustsFile() {
 		return nil, ErrBehind
 	}
+	// A follower acknowledges a write a moment before it has applied it. Its hash should not then lack that write.
+	r.file.await(ctx, r.Index(), inspectLimit)
 	result := r.query(ctx, state.Server, req)
 	return result.Reply, result.Err
 }

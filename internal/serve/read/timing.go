@@ -39,6 +39,9 @@ const (
 	ceilingRoom = 420 * time.Millisecond
 )
 
+// inspectLimit is how long a hash waits for the file to reach the high-water mark. It is then taken of the older state.
+const inspectLimit = 500 * time.Millisecond
+
 // queueMemory is how long a queue on the links can pass for distance, which is the quickest round trip of that long.
 const queueMemory = 16 * time.Second
 
