@@ -70,6 +70,7 @@ func TestMachineHealsAfterItHasExchangedVolumesWithAnother(t *testing.T) {
 	s.converged(s.Nodes()...)
 	s.rotateVolumes(emptied, other)
 	s.allServe(s.Nodes()...)
+	s.whole(s.Nodes()...) // until the moved disks are proven, the other two would wait for this one
 	s.wipe(emptied)
 	s.run(emptied)
 	var fault error
