@@ -23,6 +23,9 @@ var builds sync.Map
 // It is built once for each set of flags, and has the race detector if the test has.
 func Binary(t testing.TB, buildFlags ...string) string {
 	t.Helper()
+	if len(buildFlags) == 0 && os.Getenv("DITHER") != "" {
+		buildFlags = []string{"-tags=troubles"} // only that build dithers
+	}
 	return buildOnce(t, strings.Join(buildFlags, " "), func() (string, error) {
 		return build(append([]string{fmt.Sprint("-race=", raceDetector)}, buildFlags...))
 	})
