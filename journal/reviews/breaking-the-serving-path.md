@@ -3,7 +3,7 @@
 **Status:** current as a record.
 
 A model that had written none of the code tested what had changed on the serving path since 286cadd5. It read the code for likely holes, and then tried them on real processes, on a busy machine.
-It wrote the fixes below itself, so nobody else has reviewed those.
+It wrote the fixes below itself. Another model [read two of them later](#a-second-reading).
 
 No write or lease was lost, and no read was stale. The first three finds have one cause: **a mechanism was tried only on the load that it was built for.**
 
@@ -40,3 +40,10 @@ The manual's definition of a flood had become narrower, which hid the third find
 
 Lists at a lagging replica, compression outside raft's lock, and progress beside previews were only read, beyond what torture and the simulator reach.
 Not tried: a cgroup's limit, a heap large enough to be dear, distant clients, older Go clients, Node's and Python's clients, etcd's proxy, and tokens on the short way of a keep-alive.
+
+## A second reading
+
+| Fix | Found |
+|---|---|
+| The rule that takes a flood's credit | [Two faults](../decisions/load/a-load-is-no-flood.md#a-flood-that-earned-a-credit), both fixed. One failed a test in a fifth of its runs |
+| The link's probes | No fault, by reading. A write is counted before the kernel has it, so a probe can pass one that is only waiting for its thread. That frees too much of the window for one look. Each look also walks all waiters under the link's lock |

@@ -12,3 +12,4 @@ Read rounds, forwarded reads and what a read costs.
 | [crowds-of-readers](crowds-of-readers.md) | Where the time went with 20,000 reads in flight: forwarding, and the load generator | current |
 | [late-reads-after-a-return](late-reads-after-a-return.md) | Why every replica's reads were late in the second after a return, and why missed events now go before the file | current |
 | [polls-beside-raft](polls-beside-raft.md) | Polls that share nothing slow with writes | current |
+| [waiting-for-memory](waiting-for-memory.md) | What a miss costs, asking for a connection's memory together, and why shorter time slices did not help | current |
