@@ -8,6 +8,9 @@ const (
 	leastCompressed = 16 << 10
 	// mostCompressed bounds the memory for one frame.
 	mostCompressed = 2 << 20
+	// A frame must shrink by one part in leastSavedShare. Encrypted values do not shrink at all, but the keys and
+	// stamps around them are a tenth of Kubernetes' log, and cost 0.5 µs a write to pack.
+	leastSavedShare = 16
 	// compressRest is how many frames go as they are after one that would not shrink.
 	compressRest = 15
 	// The log shrinks at most mostShrink times, since only later writes push a purged value out of its files.
@@ -35,7 +38,7 @@ func (p *compressor) compress(entries []byte) []byte {
 	if cap(compressed) <= writeBytes {
 		p.buf = compressed
 	}
-	if len(compressed) > len(entries)*7/8 {
+	if len(compressed) > len(entries)-len(entries)/leastSavedShare {
 		p.resting = compressRest
 		return nil
 	}

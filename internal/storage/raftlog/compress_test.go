@@ -45,6 +45,24 @@ func TestOnlyLargeFramesOfAnUpgradedLogArePacked(t *testing.T) {
 	}
 }
 
+func TestKeysAroundEncryptedValuesArePacked(t *testing.T) {
+	l := open(t, t.TempDir())
+	defer l.Close()
+	l.Upgrade()
+	const count, size = 100, 1000
+	var entries []*raftpb.Entry
+	for i := range uint64(count) {
+		e := entry(1+i, 1, size)
+		copy(e.Data, bytes.Repeat(fmt.Appendf(nil, "/registry/leases/kube-node-lease/%04d", i), 3))
+		entries = append(entries, e)
+	}
+	l.Append(entries, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(count))})
+	if must(t, l.Sync()); l.writer.end > count*size*95/100 {
+		t.Errorf("%d bytes of entries take %d", count*size, l.writer.end)
+	}
+	wantEntries(t, l, entries)
+}
+
 // Retention and holds go by weight, and must not stretch with how well the values compress.
 func TestPackedEntriesKeepTheirBytesAndWeight(t *testing.T) {
 	dir := t.TempDir()
