@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // A build with the tag volume is for benchmarks. With VOLUME="250 3000" in its environment, the process writes no
 // faster than a cloud volume of that many MB and requests a second, so that replicas on one machine seem to have a
-// disk each. The volume serves requests in order. Reads cost nothing.
+// disk each. A path after the numbers has all processes that name it share one disk instead.
+// The volume serves requests in order. Reads cost nothing.
 const (
 	// volumeLatency is added to each request, and delays no other.
 	volumeLatency = 600 * time.Microsecond
@@ -25,8 +28,7 @@ const (
 var volume struct {
 	bytesPerSecond, requestsPerSecond float64
 
-	mu   sync.Mutex
-	free time.Time // when all that has been submitted is served
+	free *atomic.Int64 // the Unix time, in nanoseconds, when all that has been submitted is served
 }
 
 func init() {
@@ -34,11 +36,32 @@ func init() {
 	if setting == "" {
 		return
 	}
-	_, err := fmt.Sscan(setting, &volume.bytesPerSecond, &volume.requestsPerSecond)
-	if err != nil {
+	var shared string
+	if n, err := fmt.Sscan(setting, &volume.bytesPerSecond, &volume.requestsPerSecond, &shared); n < 2 {
 		panic(fmt.Sprintf("VOLUME is %q, and not MB a second and requests a second: %v", setting, err))
 	}
 	volume.bytesPerSecond *= 1e6
+	volume.free = new(atomic.Int64)
+	if shared != "" {
+		volume.free = sharedNumber(shared)
+	}
+}
+
+// sharedNumber returns one that lives in a file, for all processes that map it.
+func sharedNumber(path string) *atomic.Int64 {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
+	if err == nil {
+		defer f.Close()
+		err = f.Truncate(volumeBlock)
+	}
+	var page []byte
+	if err == nil {
+		page, err = unix.Mmap(int(f.Fd()), 0, volumeBlock, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("share the volume: %v", err))
+	}
+	return (*atomic.Int64)(unsafe.Pointer(&page[0]))
 }
 
 // submit queues a write, and returns when it will be answered.
@@ -50,14 +73,13 @@ func submit(bytes int64) time.Time {
 	forBytes := time.Duration(float64(bytes) / volume.bytesPerSecond * float64(time.Second))
 	forRequests := time.Duration(float64(requests) / volume.requestsPerSecond * float64(time.Second))
 
-	volume.mu.Lock()
-	defer volume.mu.Unlock()
-	begins := time.Now()
-	if volume.free.After(begins) {
-		begins = volume.free
+	for {
+		free := volume.free.Load()
+		begins := max(time.Now().UnixNano(), free)
+		if volume.free.CompareAndSwap(free, begins+int64(max(forBytes, forRequests))) {
+			return time.Unix(0, begins).Add(forBytes + volumeLatency)
+		}
 	}
-	volume.free = begins.Add(max(forBytes, forRequests))
-	return begins.Add(forBytes + volumeLatency)
 }
 
 // blockUntil holds the thread, as a sync does. Go's timers are too coarse.
