@@ -14,6 +14,7 @@ import (
 func tuneForTests(c *replica.Config) {
 	c.SmallJobs, _ = strconv.Atoi(os.Getenv("SMALL_JOBS"))
 	c.MostUnapplied, _ = strconv.ParseUint(os.Getenv("MOST_UNAPPLIED"), 10, 64)
+	c.PretendHeavy, _ = strconv.ParseBool(os.Getenv("PRETEND_HEAVY"))
 	if pause, _ := time.ParseDuration(os.Getenv("APPLY_PAUSE")); pause > 0 {
 		c.AfterApply = func() { time.Sleep(pause) }
 	}

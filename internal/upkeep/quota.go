@@ -180,7 +180,7 @@ func (q *Quota) Run(ctx context.Context) {
 
 func (q *Quota) makeRoom(ctx context.Context) error {
 	if q.mayOverrun() {
-		if err := q.replica.Store.Backend.Flush(ctx); err != nil {
+		if err := q.replica.Store.Backend.Store(ctx); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,9 @@ func TestCrashPoints(t *testing.T) {
 				}
 				t.Run(fmt.Sprintf("%s/%s@%d/%s", s.name, p.step, p.skip+1, b.name), func(t *testing.T) {
 					t.Parallel()
-					attack(newRig(t, s.voters), s, p, b)
+					r := newRig(t, s.voters)
+					r.heavy = (i+j)%2 == 1
+					attack(r, s, p, b)
 				})
 			}
 		}
@@ -81,10 +83,11 @@ func attack(r *rig, s scenario, p point, b blow) {
 // could make up for it. So each scenario also runs well, and is cut much later.
 func TestPowerCutLongAfter(t *testing.T) {
 	t.Parallel()
-	for _, s := range scenarios() {
+	for i, s := range scenarios() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, s.voters)
+			r.heavy = i%2 == 0
 			trigger := s.prepare(r)
 			r.set(fault.Plan{})
 			trigger()

@@ -61,6 +61,8 @@ type rig struct {
 	partial *cluster.Node
 	// restarts is how often await may still start the victim, if it finds it down.
 	restarts int
+	// heavy has the nodes that start from now on treat their files as under a heavy load on a busy disk.
+	heavy bool
 }
 
 // newRig lays out a cluster and starts none of it.
@@ -71,7 +73,7 @@ func newRig(t *testing.T, size int) *rig {
 		Size:    size,
 		Flags:   []string{fmt.Sprint("--snapshot-count=", trimEvery), fmt.Sprint("--snapshot-catchup-entries=", keptEntries)},
 		Env:     []string{"GOMAXPROCS=2"}, // many clusters share the machine
-		NodeEnv: func(i int) []string { return []string{r.disks[i].Env()} },
+		NodeEnv: func(i int) []string { return []string{r.disks[i].Env(), fmt.Sprint("PRETEND_HEAVY=", r.heavy)} },
 	})
 	for _, n := range r.Nodes() {
 		r.addDisk(n.DataDir)

@@ -40,6 +40,8 @@ type Options struct {
 	Retention Retention
 	// WholeFiles is that of [snapshot.ReceiverOptions].
 	WholeFiles bool
+	// PretendHeavy is that of [backend.Options].
+	PretendHeavy bool
 	// Fail is told of a failed flush, or of damage that any reader meets.
 	Fail    func(error)
 	Logger  *slog.Logger
@@ -116,7 +118,7 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.Backend, err = backend.Open(backend.Options{
 		Dir: live.State(), Quota: o.Quota, Sweep: state.Sweep, Convert: state.Convert,
-		MayUpgrade: state.MayUpgradeFile, Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
+		MayUpgrade: state.MayUpgradeFile, PretendHeavy: o.PretendHeavy, Fail: o.Fail, Logger: o.Logger, Metrics: o.Metrics,
 	})
 	if err != nil {
 		return nil, err
@@ -267,7 +269,6 @@ func (s *Store) UpdateIdentity(change func(*datadir.Identity)) error {
 
 // Close flushes and closes the files. The applier must have stopped.
 func (s *Store) Close() error {
-	s.trimmer.flushes.Wait()
 	s.history.saves.Wait()
 	var errs []error
 	if s.Receiver != nil {

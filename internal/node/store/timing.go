@@ -22,8 +22,6 @@ const (
 
 // For trim.go.
 const (
-	// flushTimeout bounds the wait for a flush that trimming asked for.
-	flushTimeout = 10 * time.Second
 	// measureInterval is how often trimming measures the log anew.
 	measureInterval = time.Second
 )

@@ -1,10 +1,7 @@
 package store
 
 import (
-	"context"
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -46,9 +43,6 @@ type trimmer struct {
 	// mayHold is the oldest index that a peer may hold.
 	mayHold  uint64
 	measured time.Time // when the log's size was last taken, which is not free
-
-	flushing atomic.Bool
-	flushes  sync.WaitGroup
 }
 
 // Trim drops the entries that are no longer needed. It goes no further than
@@ -67,8 +61,8 @@ func (s *Store) Trim(applied, hold uint64, awaited ...uint64) {
 	}
 	upTo := min(t.target, applied, max(hold, t.mayHold))
 	if flushed := s.Backend.Flushed().Index; flushed < upTo {
+		s.Backend.FlushSoon(upTo)
 		upTo = flushed
-		s.flushSoon()
 	}
 	if upTo >= s.FirstIndex() {
 		s.history.trim(upTo)
@@ -124,17 +118,4 @@ func (s *Store) OutweighsFile(index uint64) bool {
 	}
 	_, inUse := s.Backend.Size()
 	return s.Log.Weight(applied, index) > max(inUse, maxRetained)
-}
-
-func (s *Store) flushSoon() {
-	t := &s.trimmer
-	if t.flushing.Swap(true) {
-		return
-	}
-	t.flushes.Go(func() {
-		defer t.flushing.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
-		defer cancel()
-		_ = s.Backend.Flush(ctx) // a failed flush reaches Options.Fail
-	})
 }

@@ -37,7 +37,7 @@ type Checkpoint struct {
 // Checkpoint flushes and pins the live file. The caller must Release the result.
 // A file that is known to be damaged has no checkpoints.
 func (h *Handle) Checkpoint(ctx context.Context) (*Checkpoint, error) {
-	if err := h.Flush(ctx); err != nil {
+	if err := h.Store(ctx); err != nil {
 		return nil, err
 	}
 	b, err := h.pinFile()

@@ -26,6 +26,10 @@ const (
 func (g *generation) clean(flushed int) error {
 	free := g.handle.limits.freeBytes(g.handle.opts.Dir)
 	leeway := g.leeway.after(flushed, time.Now(), g.base.usage.Live, free, memory.Cacheable())
+	if g.base.isDraft() { // nothing that the cleaner frees could be used before the next commit
+		g.leeway.postpone(flushed, g.handle.limits.lagBytes)
+		return nil
+	}
 	g.file.engine.SetLeeway(leeway)
 	if err := g.takeSteps(flushed); err != nil {
 		return err
@@ -39,7 +43,7 @@ func (g *generation) clean(flushed int) error {
 // takeSteps keeps to the pace above, which suits a light load. Under a heavy one, each flush also owes a
 // share of its own size, which grows with the excess. That is all of it at half of the alarming excess.
 func (g *generation) takeSteps(flushed int) error {
-	alarm := g.base.usage.Live/8 + alarmingExcess
+	alarm := g.alarmingExcess()
 	share := min(2*float64(g.cleaning.Excess)/float64(alarm), 1)
 	g.owedCleaning = min(g.owedCleaning+int64(share*float64(flushed)), g.cleaning.Excess, 2*largestStep)
 	for stepped := false; !g.ended(); {
@@ -65,6 +69,8 @@ func (g *generation) takeSteps(flushed int) error {
 	}
 	return nil
 }
+
+func (g *generation) alarmingExcess() int64 { return g.base.usage.Live/8 + alarmingExcess }
 
 func (g *generation) cleanSoon() { g.cleaning.More, g.nextCleaning = true, time.Time{} }
 

@@ -76,6 +76,7 @@ func (h *Handle) openFile(path string) (*base, error) {
 func (f *file) pin(s *btree.Snapshot) *base {
 	cache := pageCache{f.device.File}
 	b := &base{file: f, snapshot: s, inMemory: s.Through(cache), resident: s.Through(inParts{cache}), mark: markOf(s.Label()), usage: s.Usage()}
+	b.durable = b.mark
 	b.life, b.end = context.WithCancel(context.Background())
 	b.retain()
 	f.pinned.Add(1)
@@ -88,12 +89,22 @@ func (f *file) pin(s *btree.Snapshot) *base {
 
 // commit stores a batch, and replaces the caller's reference to the last commit with one to the new.
 func (f *file) commit(last **base, batch *btree.Batch) error {
-	next, err := f.engine.Commit(batch)
-	if err == nil {
-		(*last).release()
-		*last = f.pin(next)
+	return f.commitIf(last, batch, func() bool { return true })
+}
+
+// commitIf is commit, but leaves a draft unless ready says otherwise once the batch is written.
+func (f *file) commitIf(last **base, batch *btree.Batch, ready func() bool) error {
+	snapshot, err := f.engine.CommitIf(batch, ready)
+	if err != nil {
+		return err
 	}
-	return err
+	next := f.pin(snapshot)
+	if snapshot.IsDraft() {
+		next.drafts, next.durable = (*last).drafts+1, (*last).durable
+	}
+	(*last).release()
+	*last = next
+	return nil
 }
 
 // report passes on the error of a read, if there is one, and returns it.

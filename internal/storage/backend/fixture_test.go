@@ -76,6 +76,7 @@ type replica struct {
 	limits   limits
 	registry *prometheus.Registry
 	failures chan error
+	heavy    bool // see Options.PretendHeavy
 	// beforeSweep, if set, runs on the flusher before each step of compaction.
 	beforeSweep atomic.Pointer[func(*Sweep)]
 	// These run before each sync and read of a file that has been opened or installed, and can fail it.
@@ -129,7 +130,7 @@ func (r *replica) open() error {
 	r.registry, r.failures = prometheus.NewRegistry(), failures
 	h, err := open(Options{
 		Dir: r.dir, Quota: 1 << 30, Logger: slog.New(slog.DiscardHandler), Metrics: r.registry,
-		Fail: func(err error) { failures <- err }, Convert: copyEntries,
+		Fail: func(err error) { failures <- err }, Convert: copyEntries, PretendHeavy: r.heavy,
 		MayUpgrade: func(next Reader) (bool, error) { return next.Mark().Index >= upgradeIndex, nil },
 		Sweep: func(s *Sweep) (bool, error) {
 			if hook := r.beforeSweep.Load(); hook != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/btree"
 )
 
-// flush commits the waiting changes, some steps of compaction, and whatever the
+// flush stores the waiting changes, some steps of compaction, and whatever the
 // cleaner has done. It returns the bytes of the changes, and of the pages that they have replaced.
 func (g *generation) flush() (flushed int, err error) {
 	g.flushDue = nil
@@ -21,13 +21,14 @@ func (g *generation) flush() (flushed int, err error) {
 	if err != nil || g.ended() {
 		return 0, err
 	}
-	if changes != noChanges || removals.size() > 0 || g.cleaning.Commit {
+	if changes != noChanges || removals.size() > 0 || g.cleaning.Commit || g.base.isDraft() {
 		began, batch := time.Now(), batchOf(mark, changes)
 		removals.addTo(batch)
 		if err := g.upgrade(removals); err != nil {
 			return 0, err
 		}
-		if err := g.file.commit(&g.base, batch); err != nil {
+		g.allowLag()
+		if err := g.file.commitIf(&g.base, batch, g.awaitDisk); err != nil {
 			return 0, err
 		}
 		if changes != noChanges {
@@ -35,7 +36,9 @@ func (g *generation) flush() (flushed int, err error) {
 		}
 		g.growth.follow(g.handle.limits, flushReport{frozen, changes.bytes, g.file.engine.PageBytes(), g.replaying.Load()})
 		g.handle.metrics.commitSeconds.Observe(time.Since(began).Seconds())
-		g.file.limitPins(g.base, g.handle.limits)
+		if !g.base.isDraft() { // or the room that the last commit holds would be blamed on a reader
+			g.file.limitPins(g.base, g.handle.limits)
+		}
 		g.cleaning.More, g.cleaning.Commit = true, false
 	}
 	g.rebase()
@@ -86,6 +89,7 @@ func (g *generation) freeze() (changes *overlay, mark Mark, live bool) {
 	v := h.view.Load()
 	if v.upper != noChanges {
 		g.flushesBegun++
+		g.frozenIndex = v.mark.Index
 		h.publish(g, layers{upper: noChanges, lower: v.upper, base: v.base, mark: v.mark})
 	}
 	return v.upper, v.mark, true
@@ -106,6 +110,10 @@ func (g *generation) rebase() {
 		g.replaying.Store(false)
 	}
 	h.publish(g, layers{upper: v.upper, lower: noChanges, base: g.base, mark: v.mark})
+	if !g.base.isDraft() && g.flushesCommitted != g.flushesBegun {
+		g.flushesCommitted = g.flushesBegun
+		h.wake()
+	}
 	if g.flushesDone != g.flushesBegun || !g.sweeping && g.swept != g.base.mark.Floor {
 		h.wake()
 	}

@@ -34,17 +34,20 @@ type generation struct {
 
 	// Under Handle.mu.
 	flushesBegun, flushesDone            uint64
-	swept                                int64 // the floor that compaction has finished
+	flushesCommitted, flushesAwaited     uint64 // the last that is durable, and the last that Flush waits for
+	frozenIndex                          uint64 // the applied index of the last flush that has begun
+	swept                                int64  // the floor that compaction has finished
 	drainsAsked, drainsBegun, drainsDone uint64
 	queuedDefrag                         *defragmentation
 	loan                                 *loan // asked for by the applier, and not yet begun
 
 	// The flusher's own.
-	base         *base // the file's last commit
+	base         *base // the file's last commit or draft
 	sweeping     bool  // compaction has more to remove
 	cleaning     btree.Cleaning
 	nextCleaning time.Time
 	owedCleaning int64 // garbage that has to go for the cleaner to keep up with the flushes
+	mayLag       bool
 	leeway       leeway
 	merging      *merging // nil unless a step of the cleaner is under way
 	defrag       *defragmentation
@@ -61,6 +64,9 @@ func (h *Handle) startGeneration(first *base) *generation {
 		dirty: wait.NewSignal(), urgent: wait.NewSignal(), leeway: inheritedLeeway(first.usage, time.Now()),
 	}
 	g.drawNextFlush()
+	if h.opts.PretendHeavy {
+		g.file.engine.PretendHeavy()
+	}
 	g.life, g.end = context.WithCancel(h.life)
 	g.file.onFailure = func(err error) {
 		if !g.ended() { // damage to a retired file harms only its readers
@@ -95,6 +101,7 @@ func (g *generation) run() {
 		g.lend()
 		flush = g.rest(worked)
 	}
+	g.file.device.backlog.abandon()
 	g.abandonDefragmentations()
 	if g.merging != nil {
 		<-g.merging.copied
@@ -119,7 +126,7 @@ func (g *generation) work(flush bool) (err error) {
 			return err
 		}
 	}
-	if err := g.clean(flushed); err != nil || g.ended() {
+	if err := g.clean(flushed); err != nil || g.ended() || g.base.isDraft() {
 		return err
 	}
 	g.tendDefragmentation()

@@ -32,6 +32,9 @@ type Options struct {
 	MayUpgrade func(Reader) (bool, error)
 	// Convert copies the state in a file of format 2 to a new file.
 	Convert func(*Conversion) error
+	// PretendHeavy is for tests. The file then does under any load what it does under a heavy
+	// one on a busy disk: it has brief records and short manifests, and it lags.
+	PretendHeavy bool
 	// Fail is told, once, of damage or a failed commit or read. It may be called on
 	// any goroutine, and must neither block nor call the Handle.
 	Fail    func(error)
@@ -50,6 +53,10 @@ type limits struct {
 	overlayBytes int
 	// flushGrowth is the most that a heavy load adds to flushBytes, given the memory; see growth.
 	flushGrowth int64
+	// lagBytes is the most that is written between two commits of a file that lags. A restart replays about as much log.
+	lagBytes int64
+	// diskWait is the longest that a flush waits for its backlog, before it ends as a draft.
+	diskWait time.Duration
 	// sweepBytes bounds the removals of compaction in one flush.
 	sweepBytes int
 	// pinTime is how long a superseded commit stays readable: enough to send
@@ -78,6 +85,8 @@ var defaultLimits = limits{
 	flushBytes:     20 << 20,
 	overlayBytes:   40 << 20,
 	flushGrowth:    44 << 20,
+	diskWait:       time.Second,
+	lagBytes:       4 << 30,
 	sweepBytes:     16 << 20,
 	pinTime:        30 * time.Minute,
 	crowdedPinTime: time.Minute,
@@ -154,7 +163,7 @@ func open(opts Options, l limits) (*Handle, error) {
 }
 
 // Flushed returns the state that a restart would find, or an older one.
-func (h *Handle) Flushed() Mark { return h.view.Load().base.mark }
+func (h *Handle) Flushed() Mark { return h.view.Load().base.durable }
 
 // Size returns the bytes in the live file, and those of them in use.
 func (h *Handle) Size() (file, inUse int64) {
@@ -171,17 +180,40 @@ func (h *Handle) Usage() btree.Usage { return h.view.Load().base.usage }
 // Unflushed returns about the bytes of the published changes that Size does not count yet.
 func (h *Handle) Unflushed() int64 { return h.view.Load().overlayBytes() }
 
-// Flush returns once everything published before the call is in the file.
+// Flush returns once everything published before the call is durable in the file. It ends any lag, which may hold up the applier.
 func (h *Handle) Flush(ctx context.Context) error {
 	h.mu.Lock()
-	v := h.view.Load()
-	wanted := v.generation.flushesBegun
-	if v.upper != noChanges {
-		wanted++
-	}
+	asked, wanted := h.nextFlushLocked()
+	asked.flushesAwaited = max(asked.flushesAwaited, wanted)
 	h.mu.Unlock()
 	// An install in the meantime has put a later state on disk.
-	return h.await(ctx, func(g *generation) bool { return g != v.generation || g.flushesDone >= wanted })
+	return h.await(ctx, func(g *generation) bool { return g != asked || g.flushesCommitted >= wanted })
+}
+
+// Store is Flush for a caller that only reads or measures the file, for which a draft will do.
+func (h *Handle) Store(ctx context.Context) error {
+	h.mu.Lock()
+	asked, wanted := h.nextFlushLocked()
+	h.mu.Unlock()
+	return h.await(ctx, func(g *generation) bool { return g != asked || g.flushesDone >= wanted })
+}
+
+// nextFlushLocked returns the first flush that has all that is published.
+func (h *Handle) nextFlushLocked() (_ *generation, number uint64) {
+	v := h.view.Load()
+	if v.upper != noChanges {
+		return v.generation, v.generation.flushesBegun + 1
+	}
+	return v.generation, v.generation.flushesBegun
+}
+
+// FlushSoon starts a flush without waiting, unless one that has this index has begun. It does not end a lag.
+func (h *Handle) FlushSoon(index uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if v := h.view.Load(); v.upper != noChanges && v.generation.frozenIndex < index {
+		v.generation.urgent.Raise()
+	}
 }
 
 // AwaitSwept returns once the live file, whichever that is by then, counts as dead
@@ -243,6 +275,9 @@ func (h *Handle) stopped() error {
 	return h.err
 }
 
+// slowDiskRate, in bytes a second, is how fast Close expects a backlog to go.
+const slowDiskRate = 50 << 20
+
 // Close flushes and closes the file. The applier must have stopped. Views that
 // are still pinned expire, and Close waits a few seconds for their release.
 func (h *Handle) Close() error {
@@ -251,7 +286,8 @@ func (h *Handle) Close() error {
 	}
 	var flushErr error
 	if h.stopped() == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), h.limits.closeWait)
+		unsent, _ := h.view.Load().generation.file.device.backlog.size()
+		ctx, cancel := context.WithTimeout(context.Background(), h.limits.closeWait+time.Duration(unsent/slowDiskRate)*time.Second)
 		flushErr = h.Flush(ctx) // if it fails, the log has the rest
 		cancel()
 	}

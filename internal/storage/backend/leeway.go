@@ -16,6 +16,8 @@ type leeway struct {
 	// held falls no faster than the cleaner's easy pace. Otherwise a dip in the
 	// load would leave gigabytes in excess, whose cleaning would deepen the dip.
 	held int64
+	// postponed comes on top, for the garbage that lags have left. It falls at the same pace.
+	postponed int64
 }
 
 const (
@@ -43,5 +45,11 @@ func (l *leeway) after(flushed int, now time.Time, live, free, cacheable int64) 
 	roomy := min(roomyFactor*earned, (free-live)/4, cacheable-live-live/2)
 	l.held = max(earned, roomy, l.held-int64(passed*cleaningRate))
 	l.held = max(min(l.held, live/2, free/4), 0)
-	return l.held
+	l.postponed = max(min(l.postponed-int64(passed*cleaningRate), free/4), 0)
+	return l.held + l.postponed
+}
+
+// postpone counts a flush that the cleaner had to sit out.
+func (l *leeway) postpone(flushed int, most int64) {
+	l.postponed = min(l.postponed+int64(flushed), most)
 }

@@ -27,18 +27,26 @@ func (f *file) startMerging(ctx context.Context, merge *btree.Merge) *merging {
 		defer close(m.copied)
 		defer again.Close() // all that counts has been synced
 		turn := cores.Turn{Rank: cores.Upkeep}
-		m.Copy(newDevice(again, vfs.BackgroundDelay), func() error { turn.Stride(); return ctx.Err() })
+		m.Copy(mergeDevice{newDevice(again, vfs.BackgroundDelay), f.device.backlog}, func() error { turn.Stride(); return ctx.Err() })
 	}()
 	return m
 }
 
-func (m *merging) done() bool {
-	select {
-	case <-m.copied:
-		return true
-	default:
-		return false
+func (m *merging) done() bool { return isClosed(m.copied) }
+
+// A mergeDevice is the file, opened again for a merge.
+type mergeDevice struct {
+	*device
+	flushed *backlog
+}
+
+// Sync waits for a lag to end, since it would otherwise queue all of the flusher's backlog at once.
+func (d mergeDevice) Sync(step vfs.Step) error {
+	<-d.flushed.short()
+	if _, err := d.flushed.size(); err != nil {
+		return err
 	}
+	return d.device.Sync(step)
 }
 
 // openAgain returns nil if there is no descriptor to spare, or if the path no longer leads to this file.

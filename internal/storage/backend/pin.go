@@ -27,6 +27,8 @@ type base struct {
 	inMemory *btree.Snapshot // the same, but never waits for the disk
 	resident *btree.Snapshot // inMemory, with large records too
 	mark     Mark
+	drafts   int  // since the last commit, this one included; see lag.go
+	durable  Mark // that of the last commit: mark, unless this is a draft
 	usage    btree.Usage
 	number   uint64 // counts the file's commits
 	settings storedSettings
@@ -45,6 +47,8 @@ type base struct {
 	transfers   atomic.Int32              // those of the checkpoints that another replica is taking
 	lastCopied  atomic.Pointer[time.Time] // by a Checkpoint
 }
+
+func (b *base) isDraft() bool { return b.drafts > 0 }
 
 func (b *base) retain() { b.refs.Add(1) }
 

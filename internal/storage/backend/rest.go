@@ -28,6 +28,9 @@ func (g *generation) flushPeriod() time.Duration {
 // rest waits until the flusher has work, and reports whether that is a flush or
 // only cleaning. An idle flusher has no timer running.
 func (g *generation) rest(worked time.Duration) (flush bool) {
+	if g.base.isDraft() {
+		return true // and awaitDisk does the waiting
+	}
 	var commitDue, cleaningDue <-chan time.Time
 	if g.sweeping || g.cleaning.Commit && g.cleaning.More {
 		commitDue = time.After(g.pauseAfter(worked))

@@ -72,7 +72,7 @@ func (s *Staging) Write(p []byte) (written int, err error) {
 		return 0, damaged("the snapshot is longer than the %d bytes announced", s.size)
 	}
 	for written < len(p) {
-		piece := s.behind.Cut(p[written:])
+		piece := p[written:][:vfs.Cut(len(p)-written, s.behind.Piece())]
 		began := time.Now()
 		if err := s.file.WriteAt(stepStageWrite, piece, s.offset); err != nil {
 			return written, err

@@ -23,6 +23,14 @@ const (
 	grownInterval = time.Second
 )
 
+// For lag.go.
+const (
+	// lagLook is how often a flush that waits for the disk looks whether it should go on.
+	lagLook = 10 * time.Millisecond
+	// pretendedDiskWait gives a test's faults the time to meet a draft.
+	pretendedDiskWait = 50 * time.Millisecond
+)
+
 // For leeway.go.
 const (
 	// leewayTime is about how long a flush counts.

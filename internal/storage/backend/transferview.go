@@ -8,7 +8,7 @@ import (
 // PinForTransfer flushes, and returns a view that is at least as new as the published one was. It has no overlays, and
 // lasts as a transfer's [Checkpoint] does: for as long as NoteProgress is called. The caller must Release it.
 func (h *Handle) PinForTransfer(ctx context.Context) (*View, error) {
-	if err := h.Flush(ctx); err != nil {
+	if err := h.Store(ctx); err != nil {
 		return nil, err
 	}
 	h.mu.Lock()

@@ -105,7 +105,7 @@ func (g *generation) overlayLimit() int {
 // read. The caller holds h.mu.
 func (h *Handle) publishExpired() {
 	v := h.view.Load()
-	gone := &base{mark: v.base.mark, usage: v.base.usage, life: h.life}
+	gone := &base{mark: v.base.mark, durable: v.base.durable, usage: v.base.usage, life: h.life}
 	gone.expired.Store(true)
 	h.publish(v.generation, layers{upper: noChanges, lower: noChanges, base: gone, mark: v.mark})
 }

@@ -19,7 +19,7 @@ func (f *File) briefLife(records []Record) uint64 {
 	for _, r := range records {
 		size += len(r.Data)
 	}
-	if f.format == OldestFormat || size < f.leastSorted {
+	if f.format == OldestFormat || size < leastSorted && !f.heavy {
 		return 0
 	}
 	var live uint64

@@ -27,7 +27,7 @@ type File struct {
 	syncing wait.Mutex
 	syncErr error
 
-	leastSorted int // the constant, except in tests
+	heavy bool // see PretendHeavy
 
 	pageBytes int64    // that the last change wrote
 	deadPages []uint64 // that the last change has replaced
@@ -52,7 +52,7 @@ type Batch struct {
 }
 
 func newFile(device Device, cache *Cache) *File {
-	f := &File{device: device, allocator: allocator{space: space{end: rootsSize}}, leastSorted: leastSorted}
+	f := &File{device: device, allocator: allocator{space: space{end: rootsSize}}}
 	s := &source{device: device, cache: cache, number: cache.files.Add(1)}
 	for i := range f.heaps {
 		f.heaps[i].source = s
@@ -114,6 +114,9 @@ func (f *File) Settle() error {
 // Upgrade gives the file the newest format from the next commit on, for good. Nothing is rewritten.
 func (f *File) Upgrade() { f.format = NewestFormat }
 
+// PretendHeavy is for tests. The file then sorts out brief records and writes short manifests, however little it is given.
+func (f *File) PretendHeavy() { f.heavy = true }
+
 // Forget drops the file's pages from the cache. The caller closes the device.
 func (f *File) Forget() { f.source().cache.dropFile(f.source().number) }
 
@@ -125,8 +128,25 @@ func (f *File) PageBytes() int64 { return f.pageBytes }
 // Commit durably stores a batch, together with the drafts and the cleaner's work
 // since the last commit. The caller must release the result.
 func (f *File) Commit(b *Batch) (*Snapshot, error) {
+	return f.CommitIf(b, func() bool { return true })
+}
+
+// Draft writes a batch into extents that no root names, so that a commit can be
+// larger than memory. The result reads as a commit does, and the caller must release
+// it. A restart finds none of it until the next Commit, and then all of it.
+func (f *File) Draft(b *Batch) (*Snapshot, error) {
+	return f.CommitIf(b, func() bool { return false })
+}
+
+// CommitIf writes a batch's extents, and then asks whether to go on as Commit does, or to end as Draft does.
+func (f *File) CommitIf(b *Batch, commit func() bool) (*Snapshot, error) {
 	if err := f.change(b); err != nil {
 		return nil, err
+	}
+	if !commit() {
+		f.root.Commit++
+		f.cleaner.committed()
+		return f.snapshot(), nil
 	}
 	if err := f.writeRoot(); err != nil {
 		return nil, err
@@ -135,18 +155,6 @@ func (f *File) Commit(b *Batch) (*Snapshot, error) {
 	if err := f.truncate(); err != nil {
 		return nil, err
 	}
-	return f.snapshot(), nil
-}
-
-// Draft writes a batch into extents that no root names, so that a commit can be
-// larger than memory. The result reads as a commit does, and the caller must release
-// it. A restart finds none of it until the next Commit, and then all of it.
-func (f *File) Draft(b *Batch) (*Snapshot, error) {
-	if err := f.change(b); err != nil {
-		return nil, err
-	}
-	f.root.Commit++
-	f.cleaner.committed()
 	return f.snapshot(), nil
 }
 
@@ -320,7 +328,7 @@ func (f *File) leafBytes() int64 { return measure(extentsOf(f.pool(leafHeap))).l
 // snapshot pins the last commit, after which nothing may have changed.
 func (f *File) snapshot() *Snapshot {
 	f.leavesFit = f.leafBytes() < f.source().cache.limit/2
-	s := &Snapshot{contents: f.contents, file: f, root: f.root}
+	s := &Snapshot{contents: f.contents, file: f, root: f.root, durable: f.durable}
 	s.usage = Usage{
 		File: f.fileLength(), Live: rootsSize + max(f.root.Manifest.Size, f.root.Base.Size),
 		Pinned: f.space.retiredBy(0, f.root.Commit-1), Written: f.writtenSoFar(),

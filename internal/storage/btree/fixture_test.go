@@ -125,8 +125,7 @@ func (f *fixture) batch() *Batch {
 		f.file.Upgrade()
 	}
 	if f.sorts {
-		f.file.leastSorted = 0
-		f.file.SetLeeway(1) // which allows short manifests
+		f.file.PretendHeavy()
 	}
 	b := &Batch{Label: f.model.label}
 	for _, id := range slices.SortedFunc(maps.Keys(f.records), ID.Compare) {

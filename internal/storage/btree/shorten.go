@@ -17,7 +17,7 @@ type baseManifest struct {
 // so it would be in the way of cutting the file short, which a light load leaves time for.
 func (f *File) mayShorten() bool {
 	c := &f.cleaner
-	return f.format != OldestFormat && f.base.Size > 0 && c.leeway > 0 && !c.shrinking && c.purge == nil
+	return f.format != OldestFormat && f.base.Size > 0 && (c.leeway > 0 || f.heavy) && !c.shrinking && c.purge == nil
 }
 
 // writeManifest writes the next commit's, and returns a root that names it.

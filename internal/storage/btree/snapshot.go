@@ -13,6 +13,8 @@ type Snapshot struct {
 	file  *File
 	root  root
 	usage Usage
+	// durable is the number of the commit that root's manifests belong to. A draft has a higher one of its own.
+	durable uint64
 }
 
 // Usage says how a file's bytes were spent at one commit.
@@ -26,6 +28,9 @@ type Usage struct {
 
 // Label returns the label of the commit.
 func (s *Snapshot) Label() Label { return s.label }
+
+// IsDraft reports whether no root named the snapshot when it was made.
+func (s *Snapshot) IsDraft() bool { return s.durable != s.root.Commit }
 
 // Format returns that of the commit.
 func (s *Snapshot) Format() Format { return s.format }

@@ -119,11 +119,11 @@ func (s *Snapshot) Scrub(at *Scrub, limit int64) (ended bool, err error) {
 	found, _, err := readRoot(s.source().device)
 	if err != nil {
 		return true, err
-	} else if found.Commit < s.root.Commit {
-		return true, damaged("the roots name commit %d, but %d was synced", found.Commit, s.root.Commit)
+	} else if found.Commit < s.durable {
+		return true, damaged("the roots name commit %d, but %d was synced", found.Commit, s.durable)
 	}
 	for _, manifest := range s.root.manifests() {
-		if _, err := manifest.read(s.source().device, s.format, s.usage.File); err != nil {
+		if _, err := manifest.read(s.source().device, s.root.Version, s.usage.File); err != nil {
 			return true, err
 		}
 	}

@@ -7,7 +7,9 @@ import "time"
 // from the logs, which may be other processes'. See journal/decisions/storage/sharing-the-disk.md.
 const (
 	// smallestPiece is what cloud volumes count as one request.
-	smallestPiece, largestPiece = 256 << 10, 2 << 20
+	smallestPiece = 256 << 10
+	// LargestPiece is what a writer sends at a time if it finds no queue, or does not give way.
+	LargestPiece = 2 << 20
 	// pieceUnit keeps pieces to whole pages.
 	pieceUnit = 64 << 10
 	// leastBulkRate, in bytes a second, is not given up for any queue, so the work ends on a disk that others fill.
@@ -24,6 +26,7 @@ const (
 type governor struct {
 	target   time.Duration
 	size     float64
+	waived   float64       // the share of its claim on the disk that the writer can do without
 	quickest time.Duration // of all pieces, from start to end: the disk's own latency, or more
 	usual    time.Duration // the mean of the last waits
 }
@@ -37,13 +40,18 @@ func (g *governor) note(took, waited time.Duration) {
 		g.quickest = took
 	}
 	g.usual += (waited - g.usual) / 8
-	if waited > g.quickest+g.target {
+	target := g.target - time.Duration(g.waived*float64(g.target-BackgroundDelay))
+	if waited > g.quickest+target {
 		g.size *= 0.75
 	} else {
 		g.size += pieceUnit
 	}
-	g.size = min(max(g.size, smallestPiece, leastBulkRate*g.usual.Seconds()), largestPiece)
+	g.size = min(max(g.size, smallestPiece, (1-g.waived)*leastBulkRate*g.usual.Seconds()), LargestPiece)
 }
+
+// Insist says what share of its claim the writer needs from now on. At first that is all of it.
+// With none it has no least rate, and puts up with only BackgroundDelay.
+func (g *governor) Insist(share float64) { g.waived = 1 - share }
 
 // A WriteBehind has at most two pieces of a file on their way to the disk at once.
 type WriteBehind struct {
@@ -77,10 +85,10 @@ func (w *WriteBehind) Send(f *File, offset, length int64) (time.Duration, error)
 	return waited, err
 }
 
-// Cut returns the next piece of p. It leaves no small remainder.
-func (g *governor) Cut(p []byte) []byte {
-	if len(p) < g.Piece()+smallestPiece/2 {
-		return p
+// Cut returns how many of so many bytes go in the next piece. It leaves no small remainder.
+func Cut(bytes, piece int) int {
+	if bytes < piece+smallestPiece/2 {
+		return bytes
 	}
-	return p[:g.Piece()]
+	return piece
 }

@@ -18,16 +18,27 @@ func (d *modelDisk) write(now time.Duration, bytes int) (done time.Duration) {
 
 // share runs a writer for each target for ten seconds. It returns their MiB a second, and the queue that is left.
 func (d *modelDisk) share(targets ...time.Duration) (rates []int, queue time.Duration) {
+	governors := make([]governor, len(targets))
+	for i, target := range targets {
+		governors[i].target = target
+	}
+	return d.shareAmong(governors...)
+}
+
+func (d *modelDisk) shareAmong(governors ...governor) (rates []int, queue time.Duration) {
 	const seconds = 10
 	writers := make([]struct {
 		governor
 		now, sent, done time.Duration
 		bytes           int
-	}, len(targets))
+	}, len(governors))
+	for i := range writers {
+		writers[i].governor = governors[i]
+	}
 	for now := time.Duration(0); now < seconds*time.Second; now += 10 * time.Microsecond {
 		for i := range writers {
 			w := &writers[i]
-			if w.target = targets[i]; w.now > now {
+			if w.now > now {
 				continue
 			}
 			done := d.write(now, w.Piece())
@@ -73,5 +84,18 @@ func TestWriterKeepsItsLeastRateBesideOnesThatNeverGiveWay(t *testing.T) {
 	rates, _ := disk.share(BackgroundDelay, time.Hour, time.Hour, time.Hour)
 	if rates[0] < leastBulkRate>>20*9/10 || rates[0] >= rates[1] {
 		t.Errorf("%v MiB/s", rates)
+	}
+}
+
+// Five least rates are all that this disk has left beside its logs, so writers that insist on them fill its queue.
+func TestWritersThatDoNotInsistLeaveASlowDiskItsShortQueue(t *testing.T) {
+	staging, flusher := governor{target: BackgroundDelay}, governor{target: FlushDelay}
+	disk := modelDisk{rate: 350 << 20}
+	_, long := disk.shareAmong(staging, flusher, flusher, flusher, flusher)
+	flusher.Insist(0)
+	disk = modelDisk{rate: 350 << 20}
+	rates, short := disk.shareAmong(staging, flusher, flusher, flusher, flusher)
+	if short > long/4 || rates[0] <= rates[1] {
+		t.Errorf("a queue of %v at %v MiB/s, and of %v if all insist", short, rates, long)
 	}
 }
