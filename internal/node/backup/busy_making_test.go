@@ -25,12 +25,13 @@ const busyKeys, busyKeyDigits = 8000, 300
 
 // TestMakingABusyStore adds this version's busy sample to testdata. After a change of format, run:
 //
-//	go test -tags crashpoints ./internal/node/backup -run MakingABusyStore -record busy-4
+//	go test -tags crashpoints ./internal/node/backup -run MakingABusyStore -record busy-5
 func TestMakingABusyStore(t *testing.T) {
 	if *record == "" {
 		t.Skip("only with -record")
 	}
-	n := clustertest.Start(t, cluster.Options{Size: 1}).Node(0)
+	command := []string{clustertest.Binary(t, "-tags=crashpoints"), "serve"}
+	n := clustertest.Start(t, cluster.Options{Size: 1, Command: command, Env: []string{"PRETEND_HEAVY=true"}}).Node(0)
 	s := &server{n, t, t.Context()}
 	s.loadBusyKeys()
 	for range 10 {
@@ -62,10 +63,11 @@ func (s *server) loadBusyKeys() {
 	}
 }
 
-// beBusyForASecond changes one key often and scattered ones now and then, and compacts.
+// beBusyForASecond changes one key often and scattered ones now and then, renews heartbeats, and compacts.
 func (s *server) beBusyForASecond() {
-	for range 50 {
+	for i := range 50 {
 		var writers sync.WaitGroup
+		writers.Go(func() { s.renewHeartbeat(i % 20) })
 		for range 14 {
 			writers.Go(func() { s.tell(&pb.PutRequest{Key: []byte("hot")}) })
 		}
@@ -81,4 +83,21 @@ func (s *server) beBusyForASecond() {
 	var now pb.RangeResponse
 	check(s.t, s.ask(&pb.RangeRequest{Key: []byte("hot")}, &now))
 	s.tell(&pb.CompactionRequest{Revision: now.Header.Revision - 500})
+}
+
+// renewHeartbeat changes a few bytes of a value by a compare-and-swap, which is logged and stored as a difference.
+func (s *server) renewHeartbeat(node int) {
+	key := fmt.Appendf(nil, "heartbeat/%d", node)
+	var old pb.RangeResponse
+	check(s.t, s.ask(&pb.RangeRequest{Key: key}, &old))
+	var revision int64
+	if len(old.Kvs) > 0 {
+		revision = old.Kvs[0].ModRevision
+	}
+	filler := bytes.Repeat([]byte("holder: a node; "), 20)
+	put := &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, "%s renewed: %08d %s", filler, revision, filler)}
+	s.tell(&pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
+	})
 }

@@ -19,9 +19,10 @@ import (
 
 // Each of busySamples names a data directory and a backup of a store that was under
 // load, and what it answered. They hold what the sample history is too small for: deferred
-// entries and spared garbage in format 2, buffers and dead records in format 3.
+// entries and spared garbage in format 2, buffers and dead records in format 3, and
+// in format 4 stacks of buffers, brief records, differences and a short manifest.
 // TestMakingABusyStore made them. Never replace one; add another.
-var busySamples = []string{"busy-2", "busy-3"}
+var busySamples = []string{"busy-2", "busy-3", "busy-4"}
 
 func forEachBusySample(t *testing.T, test func(t *testing.T, name string)) {
 	for _, name := range busySamples {
