@@ -3,6 +3,7 @@ package backend
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
 	"github.com/swapline/swapline/internal/wait"
@@ -21,7 +22,7 @@ type backlog struct {
 	// sending is held while a piece is sent, and guards behind.
 	sending wait.Mutex
 	behind  vfs.WriteBehind
-	send    func(offset, size int64) error
+	send    func(offset, size int64) (waited time.Duration, err error)
 	sender  sync.WaitGroup
 
 	mu        sync.Mutex
@@ -37,10 +38,7 @@ type backlog struct {
 
 func newBacklog(f *vfs.File, behind vfs.WriteBehind) *backlog {
 	b := &backlog{behind: behind, piece: behind.Piece()}
-	b.send = func(offset, size int64) error {
-		_, err := b.behind.Send(f, offset, size)
-		return err
-	}
+	b.send = func(offset, size int64) (time.Duration, error) { return b.behind.Send(f, offset, size) }
 	return b
 }
 
@@ -52,8 +50,8 @@ func (b *backlog) setLimit(bytes int64) {
 }
 
 // allowanceLocked returns how much may be unsent. It shrinks to nothing as the limit comes near, so the
-// writer is slowed by a third while the disk catches up. It never has to stop for the whole backlog.
-func (b *backlog) allowanceLocked() int64 { return max(b.limit-b.unsynced, 0) / 2 }
+// writer goes at half of the disk's pace while the disk catches up. It never has to stop for the whole backlog.
+func (b *backlog) allowanceLocked() int64 { return max(b.limit-b.unsynced, 0) }
 
 // cut returns the part of p to write next. The kernel sends whole what it was given in one write.
 func (b *backlog) cut(p []byte) []byte {
@@ -82,11 +80,12 @@ func (b *backlog) add(written span, pressed bool) error {
 	return b.sendDownTo(allowance, pressed)
 }
 
+// sendInBackground ends with the backlog, or at an error. The writer hears of that at its next step.
 func (b *backlog) sendInBackground() {
 	for more := true; more; {
-		err := b.sendDownTo(0, false) // the writer hears of it at its next step
+		time.Sleep(b.sendPiece(0, false))
 		b.mu.Lock()
-		more = err == nil && b.unsent > 0
+		more = b.err == nil && b.unsent > 0
 		b.hasSender = more
 		b.mu.Unlock()
 	}
@@ -106,15 +105,17 @@ func (b *backlog) sendDownTo(bytes int64, pressed bool) error {
 }
 
 // sendPiece sends the oldest piece, if more than so many bytes are still unsent when its turn comes.
-func (b *backlog) sendPiece(over int64, pressed bool) {
+// It returns how long a sender that nobody waits for should then rest.
+func (b *backlog) sendPiece(over int64, pressed bool) (rest time.Duration) {
 	b.sending.Lock()
 	defer b.sending.Unlock()
 	piece, urgency := b.nextPiece(over, pressed)
 	if piece.size == 0 {
-		return
+		return 0
 	}
 	b.behind.Insist(urgency)
-	if err := b.send(piece.offset, piece.size); err != nil {
+	waited, err := b.send(piece.offset, piece.size)
+	if err != nil {
 		// An earlier write may have been dropped, and no sync will say so again. The cause is
 		// kept as text alone, or the cleaner would take a full disk for a refusal of its own write, and go on.
 		b.fail(errors.New("write back the storage file: " + err.Error()))
@@ -124,9 +125,10 @@ func (b *backlog) sendPiece(over int64, pressed bool) {
 	b.unsent -= piece.size // only now, so that no sync overtakes the piece's error
 	b.piece = b.behind.Piece()
 	b.announceLocked()
+	return b.behind.Rest(waited)
 }
 
-// nextPiece takes a piece off the list. Its urgency is the share of the allowance that is used.
+// nextPiece takes a piece off the list. Its urgency rises from 0 to 1 over the last quarter of the allowance.
 func (b *backlog) nextPiece(over int64, pressed bool) (piece span, urgency float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -143,7 +145,8 @@ func (b *backlog) nextPiece(over int64, pressed bool) (piece span, urgency float
 	if oldest.size == 0 {
 		b.spans = b.spans[1:]
 	}
-	return piece, float64(b.unsent) / float64(max(b.allowanceLocked(), b.unsent))
+	used := float64(b.unsent) / float64(max(b.allowanceLocked(), b.unsent))
+	return piece, max(4*used-3, 0)
 }
 
 // short returns a channel that is closed once the backlog is short, or has failed.

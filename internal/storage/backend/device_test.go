@@ -80,7 +80,7 @@ func TestOpenReadsLittleOfTheFile(t *testing.T) {
 // Promises: disk-8.
 func TestWriteThatAFullDiskDropsIsNeverCommitted(t *testing.T) {
 	r := healthyReplica(t)
-	r.view.Load().base.file.device.backlog.send = func(int64, int64) error { return syscall.ENOSPC }
+	r.view.Load().base.file.device.backlog.send = func(int64, int64) (time.Duration, error) { return 0, syscall.ENOSPC }
 	r.compact(10)
 	if r.Defragment(patient(t)) == nil {
 		t.Fatal("the cleaner wrote nothing")

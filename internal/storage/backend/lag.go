@@ -15,7 +15,7 @@ import (
 
 // A lag may write this share of the memory that can cache files, and of the disk's free room. The log holds
 // about as much again, and so may the file, since the room of its last commit cannot be reused meanwhile.
-const lagMemoryShare, lagDiskShare = 8, 6
+const lagMemoryShare, lagDiskShare = 8, 4
 
 // allowLag says, before a flush, how much may be written from one commit to the next.
 func (g *generation) allowLag() {

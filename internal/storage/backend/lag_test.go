@@ -27,7 +27,7 @@ func laggingReplica(t *testing.T, send func() error, tune ...func(*limits)) *rep
 	b := r.backlog()
 	b.sending.Lock()
 	defer b.sending.Unlock()
-	b.send = func(int64, int64) error { return send() }
+	b.send = func(int64, int64) (time.Duration, error) { return 0, send() }
 	return r
 }
 
@@ -127,8 +127,8 @@ func TestLagEndsWithinItsLimitAndSlowsFlushesByDegrees(t *testing.T) {
 		unsent, _ := b.size()
 		longest = max(longest, unsent)
 	}
-	if longest < limit/4 || longest > limit/3+vfs.LargestPiece {
-		t.Errorf("the backlog reached %d bytes, and should reach about a third of %d", longest, limit)
+	if longest < limit/3 || longest > limit/2+vfs.LargestPiece {
+		t.Errorf("the backlog reached %d bytes, and should reach about half of %d", longest, limit)
 	}
 }
 

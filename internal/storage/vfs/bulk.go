@@ -22,6 +22,12 @@ const (
 	FlushDelay      = 4 * time.Millisecond
 )
 
+// A writer that insists on nothing rests restFactor times as long as it has waited, up to longestRest.
+const (
+	restFactor  = 6
+	longestRest = 100 * time.Millisecond
+)
+
 // A governor sizes a writer's pieces by how long they wait, as LEDBAT sizes a connection's window.
 type governor struct {
 	target   time.Duration
@@ -49,8 +55,17 @@ func (g *governor) note(took, waited time.Duration) {
 	g.size = min(max(g.size, smallestPiece, (1-g.waived)*leastBulkRate*g.usual.Seconds()), LargestPiece)
 }
 
+// Rest returns how long to pause after a piece that had to wait so long. Even the smallest pieces of five
+// writers make a queue on a slow disk, so one that can do without its claim keeps out of it for most of the time.
+func (g *governor) Rest(waited time.Duration) time.Duration {
+	if waited <= g.quickest+g.target {
+		return 0
+	}
+	return min(time.Duration(g.waived*restFactor*float64(waited)), longestRest)
+}
+
 // Insist says what share of its claim the writer needs from now on. At first that is all of it.
-// With none it has no least rate, and puts up with only BackgroundDelay.
+// With none it has no least rate, puts up with only BackgroundDelay, and may Rest.
 func (g *governor) Insist(share float64) { g.waived = 1 - share }
 
 // A WriteBehind has at most two pieces of a file on their way to the disk at once.

@@ -45,6 +45,7 @@ func (d *modelDisk) shareAmong(governors ...governor) (rates []int, queue time.D
 			w.now, w.bytes = max(now, w.done), w.bytes+w.Piece()
 			if w.done > 0 {
 				w.note(w.now-w.sent, w.now-now)
+				w.now += w.Rest(w.now - now)
 			}
 			w.sent, w.done = now, done
 		}
@@ -97,5 +98,20 @@ func TestWritersThatDoNotInsistLeaveASlowDiskItsShortQueue(t *testing.T) {
 	rates, short := disk.shareAmong(staging, flusher, flusher, flusher, flusher)
 	if short > long/4 || rates[0] <= rates[1] {
 		t.Errorf("a queue of %v at %v MiB/s, and of %v if all insist", short, rates, long)
+	}
+}
+
+func TestWriterRestsOnlyAfterAQueueAndAsFarAsItDoesNotInsist(t *testing.T) {
+	const queue = 2 * FlushDelay
+	g := governor{target: FlushDelay}
+	for _, c := range []struct {
+		insisted     float64
+		waited, want time.Duration
+	}{
+		{1, queue, 0}, {0.5, queue, restFactor * queue / 2}, {0, queue, restFactor * queue}, {0, FlushDelay, 0}, {0, time.Minute, longestRest},
+	} {
+		if g.Insist(c.insisted); g.Rest(c.waited) != c.want {
+			t.Errorf("insisting on %v, it rests for %v after %v, want %v", c.insisted, g.Rest(c.waited), c.waited, c.want)
+		}
 	}
 }

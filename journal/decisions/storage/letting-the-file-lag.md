@@ -1,0 +1,3 @@
+# Letting the file lag while the disk is short
+
+**Status:** current.
