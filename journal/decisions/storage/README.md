@@ -24,3 +24,4 @@ The storage file, the raft log and the disk that they share.
 | [stacked-buffers](stacked-buffers.md) | Stacks of buffers, and short manifests | current |
 | [what-the-mark-costs](what-the-mark-costs.md) | What the mark's sync costs, and what else the log does | current |
 | [writing-a-value-once](writing-a-value-once.md) | Writing a large value once | current |
+| [letting-the-file-lag](letting-the-file-lag.md) | What the slow mode is, and a file that waits in memory while the logs need the disk | current |
