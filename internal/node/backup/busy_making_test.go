@@ -96,8 +96,9 @@ func (s *server) renewHeartbeat(node int) {
 	}
 	filler := bytes.Repeat([]byte("holder: a node; "), 20)
 	put := &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, "%s renewed: %08d %s", filler, revision, filler)}
+	unchanged := &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
 	s.tell(&pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}},
+		Compare: []*pb.Compare{unchanged},
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
 	})
 }

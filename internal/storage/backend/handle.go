@@ -180,7 +180,8 @@ func (h *Handle) Usage() btree.Usage { return h.view.Load().base.usage }
 // Unflushed returns about the bytes of the published changes that Size does not count yet.
 func (h *Handle) Unflushed() int64 { return h.view.Load().overlayBytes() }
 
-// Flush returns once everything published before the call is durable in the file. It ends any lag, which may hold up the applier.
+// Flush returns once everything published before the call is durable in the file.
+// It ends any lag, which may hold up the applier.
 func (h *Handle) Flush(ctx context.Context) error {
 	h.mu.Lock()
 	asked, wanted := h.nextFlushLocked()
@@ -287,7 +288,8 @@ func (h *Handle) Close() error {
 	var flushErr error
 	if h.stopped() == nil {
 		unsent, _ := h.view.Load().generation.file.device.backlog.size()
-		ctx, cancel := context.WithTimeout(context.Background(), h.limits.closeWait+time.Duration(unsent/slowDiskRate)*time.Second)
+		sending := time.Duration(unsent/slowDiskRate) * time.Second
+		ctx, cancel := context.WithTimeout(context.Background(), h.limits.closeWait+sending)
 		flushErr = h.Flush(ctx) // if it fails, the log has the rest
 		cancel()
 	}

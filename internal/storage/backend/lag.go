@@ -8,10 +8,10 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// Clients wait for the log's syncs, and nobody waits for the file's. So when a heavy load finds the disk short, as
-// in a swap, the file lags. Its writes wait in the kernel's memory (backlog.go), and its flushes end as drafts: readers
-// see them, but no root names them. The log keeps their entries until a flush finds the disk caught up, and commits them all.
-// See journal/decisions/storage/letting-the-file-lag.md.
+// Clients wait for the log's syncs, and nobody waits for the file's. So when a heavy load finds the disk
+// short, as in a swap, the file lags. Its writes wait in the kernel's memory (backlog.go), and its flushes
+// end as drafts: readers see them, but no root names them. The log keeps their entries until a flush finds
+// the disk caught up, and commits them all. See journal/decisions/storage/letting-the-file-lag.md.
 
 // A lag may write this share of the memory that can cache files, and of the disk's free room. The log holds
 // about as much again, and so may the file, since the room of its last commit cannot be reused meanwhile.
@@ -20,7 +20,8 @@ const lagMemoryShare, lagDiskShare = 8, 4
 // allowLag says, before a flush, how much may be written from one commit to the next.
 func (g *generation) allowLag() {
 	var limit int64
-	if g.mayLag = g.base.isDraft() || g.mayBeginLag(); g.mayLag {
+	g.mayLag = g.base.isDraft() || g.mayBeginLag()
+	if g.mayLag {
 		l := g.handle.limits
 		limit = min(l.lagBytes, memory.Cacheable()/lagMemoryShare, l.freeBytes(g.handle.opts.Dir)/lagDiskShare)
 	}

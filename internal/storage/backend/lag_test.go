@@ -15,7 +15,8 @@ import (
 // A flush of longFlush entries is more than a short backlog.
 const longFlush = 20_000
 
-// laggingReplica returns one that has committed 1,000 entries, and whose file may lag. Each later piece first goes through send.
+// laggingReplica returns one that has committed 1,000 entries, and whose file may lag.
+// Each later piece first goes through send.
 func laggingReplica(t *testing.T, send func() error, tune ...func(*limits)) *replica {
 	r := newReplica(t, append(tune, func(l *limits) {
 		l.diskWait, l.sweepBytes = time.Millisecond, 1<<20
@@ -102,7 +103,8 @@ func TestFlushWaitsForTheCommitThatEndsALag(t *testing.T) {
 	})
 	waittest.Until(t, "Flush has asked for a commit", g.commitAwaited)
 	resume(nil)
-	if check(t, receive(t, "the flush", flushed)); found != longFlush {
+	check(t, receive(t, "the flush", flushed))
+	if found != longFlush {
 		t.Fatalf("Flush returned with %d entries durable", found)
 	}
 }

@@ -27,7 +27,8 @@ func (f *file) startMerging(ctx context.Context, merge *btree.Merge) *merging {
 		defer close(m.copied)
 		defer again.Close() // all that counts has been synced
 		turn := cores.Turn{Rank: cores.Upkeep}
-		m.Copy(mergeDevice{newDevice(again, vfs.BackgroundDelay), f.device.backlog}, func() error { turn.Stride(); return ctx.Err() })
+		device := mergeDevice{newDevice(again, vfs.BackgroundDelay), f.device.backlog}
+		m.Copy(device, func() error { turn.Stride(); return ctx.Err() })
 	}()
 	return m
 }

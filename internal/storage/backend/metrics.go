@@ -28,7 +28,7 @@ func newMetrics(registerer prometheus.Registerer, h *Handle) *metrics {
 		func() int64 { return h.opts.Quota })
 	gauge("swapline_backend_overlay_bytes", "Memory held by changes that are not in the file yet.",
 		func() int64 { v := h.view.Load(); return int64(v.upper.bytes + v.lower.bytes) })
-	gauge("swapline_backend_unsent_bytes", "Bytes of the live storage file that wait in the kernel's memory for a busy disk.",
+	gauge("swapline_backend_unsent_bytes", "Bytes of the live storage file that wait in memory for a busy disk.",
 		func() int64 { unsent, _ := h.view.Load().generation.file.device.backlog.size(); return unsent })
 	gauge("swapline_backend_garbage_bytes", "Bytes of the live storage file in dead records that have yet to be cleaned.",
 		func() int64 { return h.view.Load().base.usage.Garbage })

@@ -114,7 +114,8 @@ func (f *File) Settle() error {
 // Upgrade gives the file the newest format from the next commit on, for good. Nothing is rewritten.
 func (f *File) Upgrade() { f.format = NewestFormat }
 
-// PretendHeavy is for tests. The file then sorts out brief records and writes short manifests, however little it is given.
+// PretendHeavy is for tests.
+// The file then sorts out brief records and writes short manifests, however little it is given.
 func (f *File) PretendHeavy() { f.heavy = true }
 
 // Forget drops the file's pages from the cache. The caller closes the device.

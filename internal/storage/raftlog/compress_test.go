@@ -57,7 +57,8 @@ func TestKeysAroundEncryptedValuesArePacked(t *testing.T) {
 		entries = append(entries, e)
 	}
 	l.Append(entries, &raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(count))})
-	if must(t, l.Sync()); l.writer.end > count*size*95/100 {
+	must(t, l.Sync())
+	if l.writer.end > count*size*95/100 {
 		t.Errorf("%d bytes of entries take %d", count*size, l.writer.end)
 	}
 	wantEntries(t, l, entries)

@@ -108,9 +108,11 @@ func TestWriterRestsOnlyAfterAQueueAndAsFarAsItDoesNotInsist(t *testing.T) {
 		insisted     float64
 		waited, want time.Duration
 	}{
-		{1, queue, 0}, {0.5, queue, restFactor * queue / 2}, {0, queue, restFactor * queue}, {0, FlushDelay, 0}, {0, time.Minute, longestRest},
+		{1, queue, 0}, {0.5, queue, restFactor * queue / 2}, {0, queue, restFactor * queue},
+		{0, FlushDelay, 0}, {0, time.Minute, longestRest},
 	} {
-		if g.Insist(c.insisted); g.Rest(c.waited) != c.want {
+		g.Insist(c.insisted)
+		if g.Rest(c.waited) != c.want {
 			t.Errorf("insisting on %v, it rests for %v after %v, want %v", c.insisted, g.Rest(c.waited), c.waited, c.want)
 		}
 	}
