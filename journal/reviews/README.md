@@ -46,3 +46,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [breaking-request-ids-and-identities](breaking-request-ids-and-identities.md) | Trying to break request IDs, the client and identities | current |
 | [breaking-differences-and-format-4](breaking-differences-and-format-4.md) | Trying to break differences, drafts and file format 4 | current |
 | [breaking-the-serving-path](breaking-the-serving-path.md) | Trying to break the serving path | current |
+| [breaking-replacements](breaking-replacements.md) | Model-run tries at breaking `swapline replace` and spares | current |
