@@ -34,7 +34,8 @@ One loop sent an eighth of the fleet's requests, and also read, decrypted, decod
 They now have a goroutine of their own for a watcher of everything (`lab/client/apart.go`). The loop makes every check as before, and opens the windows only as it takes the bytes.
 
 That is how grpc-go is built: one goroutine reads and decrypts, and another decodes. `BenchmarkBacklog` in `lab/client` compares the two clients.
-CLIENTS
+By a profile, clientv3's busier goroutine takes 0.9 ms for a megabyte, which allows about 1,100 MB/s on free processors. On four crowded ones, shared with the server, it took 250 to 360.
+The generator's loop takes about as long for a megabyte, and has only the two thirds of its time that its requests leave.
 
 An API server also decodes each object, which no client here does. That would be slower than any of these, and is no work that a store can spare it.
 
@@ -74,8 +75,6 @@ The share of events that were late, where 1% passes, and watch delay's p99. One 
 | Those larger buffers, with no referrals | 0.87%, 0.97 s | |
 
 The load generator slept for under 10% of the time in all of these, so they mostly show how its speed varied. The larger buffers were not kept.
-
-RESULTS
 
 ## Wrong guesses
 
