@@ -26,3 +26,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [fleets-under-real-conditions](fleets-under-real-conditions.md) | The fleets under real conditions: every run | current |
 | [the-direct-fleet](the-direct-fleet.md) | The direct fleet, under real conditions | current |
 | [fleets-at-250000](fleets-at-250000.md) | The three fleets at 250,000 machines, beside release 5 | current |
+| [failures-at-250000](failures-at-250000.md) | Each fleet through a killed leader, a dark zone, restarts, a stalled disk, a power cut, an overload and half an hour of swaps | current |

@@ -115,3 +115,23 @@ The questions, written before any machine was borrowed. On one machine, the load
 3. Do they, with two read replicas, hold it through a dark zone and a rolling restart?
 
 That takes seven machines of 8 cores in three zones, each with a disk of 250 MB/s, and ten of 4 cores for the load.
+
+**The links gave way first again.** One TCP stream carried 76 MB/s, and four 149. Of 218,000 small packets a second, 121,000 arrived. The disks took 258 MB/s. An idle round trip was 2 ms, within a zone too.
+At 150,000 machines a voter takes 16,000 requests a second and a broadcast to 18,000 connections, so by those figures its link has room for steady traffic, and little for a crowd.
+Each row is one run of about 30a8db99, with encrypted values and mutual TLS. No answer was wrong, and none was held.
+
+| Machines | Clients | Fault | Steady read p99 | What happened |
+|---|---|---|---|---|
+| 150,000 | Like etcd's, on five voters | Swap | 129 ms | The whole crowd connected in 4 s. Read p99 was 459 ms from the return on. No request failed. Hosts kept up to 1.5 of a voter's cores waiting |
+| 150,000 | Ours, on five voters | Swap | 6 s | **It collapsed before the fault.** See below |
+| 150,000 | Ours, with two read replicas | Swap | 49 ms | None of 3.2 million calls failed. Read p99 was 131 ms from the return on, and the longest read 539 ms. Every other gate passed |
+| 150,000 | Like etcd's, with those two | Dark zone | 56 ms | Writes were back in 721 ms. Once clients noticed, bystanders waited 5 s while no replica used 3 of its 8 cores, and 1,560 writes at survivors ended unknown. It recovered 30 s later |
+| 250,000 | The same | Dark zone | 205 ms | The same, but it did not recover. Keep-alives took up to 70 s, and **6 leases of 30 s ended** |
+
+After the last of those and the collapse, each surviving replica's tunnel had dropped 300,000 to 600,000 packets, and a load machine had had two million timeouts of TCP. So the links are the likely cause.
+I did not show that the lost leases' keep-alives had never reached a replica. In that run a mistake in my script also kept the dark voters from restarting. No rolling restart was run.
+
+**The collapse with our client.** The voters had 18,000 connections each, of the 18,976 that their limit on files allows. Clients also dial a second replica when the first is slow, so all five were soon refusing connections.
+One machine's 9,000 clients then dialled 560,000 times in 130 s, and lost 9,605 leases. Two read replicas were fetching their files as the fleet connected, by another mistake, which may have begun it.
+
+So more machines of this kind cannot answer the questions. That takes a network that carries several hundred thousand packets a second for each voter.
