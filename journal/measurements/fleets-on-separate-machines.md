@@ -122,7 +122,7 @@ Each row is one run of about 30a8db99, with encrypted values and mutual TLS. No 
 
 | Machines | Clients | Fault | Steady read p99 | What happened |
 |---|---|---|---|---|
-| 150,000 | Like etcd's, on five voters | Swap | 129 ms | The whole crowd connected in 4 s. Read p99 was 459 ms from the return on. No request failed. Hosts kept up to 1.5 of a voter's cores waiting |
+| 150,000 | Like etcd's, on five voters | Swap | 129 ms | The whole crowd connected in 4 s. Read p99 was 459 ms from the return on. No request failed. One voter's host had kept 1.2 cores waiting on average |
 | 150,000 | Ours, on five voters | Swap | 6 s | **It collapsed before the fault.** See below |
 | 150,000 | Ours, with two read replicas | Swap | 49 ms | None of 3.2 million calls failed. Read p99 was 131 ms from the return on, and the longest read 539 ms. Every other gate passed |
 | 150,000 | Like etcd's, with those two | Dark zone | 56 ms | Writes were back in 721 ms. Once clients noticed, bystanders waited 5 s while no replica used 3 of its 8 cores, and 1,560 writes at survivors ended unknown. It recovered 30 s later |
