@@ -26,6 +26,7 @@ func TestDeletingOneKeyBehindManyDeletedOnesIsNoJob(t *testing.T) {
 		s.succeeds(client.Txn(ctx).Then(puts...).Commit())
 	}
 	s.succeeds(client.Delete(ctx, "queue/", clientv3.WithPrefix()))
+	s.flushed(n) // only the file's index can pass over deleted keys
 	s.put(n, "queue/last", "")
 	lastIndex := func() uint64 {
 		status, err := client.Status(ctx, n.ClientURL)

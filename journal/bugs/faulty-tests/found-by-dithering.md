@@ -36,6 +36,7 @@ My first sleep in the applier was drawn for each entry. That made a slow applier
 | The leader's disk has an acknowledged write | Two followers are a majority | That test stops a follower first |
 | A mirror that has answered a write follows etcd | The answer can come while a gap is still being copied, and a cut is refused then | A read follows the write |
 | A moved disk is proven once its voter serves | It is proven a little later | The test waits for that |
+| Keys that a job has deleted are in the file | A walk can pass over deleted keys only there. With a slow flush, deleting one more key rightly became a job | The test flushes first |
 | A restart or a trim takes under 3 s | After that a replica with no leader sends its watches away | Three tests have a longer election timeout |
 | A put of 1 MB takes under 2 s | On starved cores, 32 writers that gave up and sent again made no progress for two minutes | `fill` cuts no try short |
 | An expired backup lets go at once | That takes a goroutine, which a loop with no real sync outran: half of the runs failed on two busy cores | The test waits for it. None of 240 failed, with the same bound |
