@@ -27,3 +27,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [the-direct-fleet](the-direct-fleet.md) | The direct fleet, under real conditions | current |
 | [fleets-at-250000](fleets-at-250000.md) | The three fleets at 250,000 machines, beside release 5 | current |
 | [failures-at-250000](failures-at-250000.md) | Each fleet through a killed leader, a dark zone, restarts, a stalled disk, a power cut, an overload and half an hour of swaps | current |
+| [the-whole-crowd](the-whole-crowd.md) | The direct fleet with its whole crowd, and what still makes its reads late | current |

@@ -57,6 +57,8 @@ Lists and new watches need no rule of their own, since they follow the handshake
 | The same threshold on the returning replica | Its reads go through a peer, and nearly always seemed delayed. Most of the dials that timed out were to it, and the crowd lasted for over 7 s. It now allows them twice as long |
 | Handshakes on threads of a low priority | Not built. Such a thread holds one of Go's processors while it starves, so a stop of the world would wait for it. A thread also cannot raise its priority again |
 
+[Later](../../measurements/the-whole-crowd.md), slots came to open only on demand, and the last one to rest for longer.
+
 ## What still stands in the way
 
 - **Reads and new connections cannot both be quick once the cores are full.** With 20 cores and the whole crowd, thousands of dials time out after 5 s and are made again.

@@ -41,6 +41,8 @@ The first three rows were timed in one cluster, in which two replicas ran the ne
 | Frequent callers have a compact copy of their rights, in a table without locks (`auth/frequent.go`) | Not timed by itself | | |
 | A new stream goes first in its chain, and a connection works out once whether it is local | Not timed | | |
 
+**On a quiet machine the whole gain was [about a twentieth](../../measurements/the-whole-crowd.md),** with other work included, and nothing in plain text with 4,000 clients.
+
 The ciphers are private to `crypto/tls`. Reflection finds their addresses, and nothing is read or written there. A test fails if a release of Go moves them.
 
 ## Wrong guesses, and what was not built
