@@ -169,14 +169,8 @@ func (c *call) hedgeDelay(l *link) time.Duration {
 		return 0
 	}
 	c.conn.hedges.Earn()
-	distance := 4 * l.roundTrip()
-	switch _, hasSpare, _ := c.conn.pool.state(); {
-	case c.class == write:
-		return rules.HedgeWrite + distance
-	case hasSpare:
-		return rules.HedgeRead + distance
-	}
-	return rules.HedgeAndDial + distance
+	_, hasSpare, _ := c.conn.pool.state()
+	return rules.HedgeDelay(c.class == write, hasSpare) + 4*l.roundTrip()
 }
 
 // A hedge is the second copy of a round. Its reply and error may be read once it is done.

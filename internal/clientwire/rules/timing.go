@@ -43,10 +43,13 @@ const (
 )
 
 const (
-	// A read goes to a second replica too after HedgeRead, or after HedgeAndDial if that takes a new connection.
-	HedgeRead, HedgeAndDial = 50 * time.Millisecond, 250 * time.Millisecond
-	// HedgeWrite outlasts an election. It is for a replica that answers probes and is cut off from the others.
-	HedgeWrite = 500 * time.Millisecond
+	// A read goes to a second replica too after hedgeRead, or after hedgeAndDial if that takes a new connection.
+	hedgeRead, hedgeAndDial = 50 * time.Millisecond, 250 * time.Millisecond
+	// hedgeWrite outlasts an election. It is for a replica that answers probes and is cut off from the others.
+	hedgeWrite = 500 * time.Millisecond
+	// If that takes a new connection, it waits up to writeDialSpread longer. A slow disk holds up the writes of a
+	// whole fleet, whose dials would all come at once and help nobody. A client with many writes soon draws a short wait.
+	writeDialSpread = 1500 * time.Millisecond
 	// One call in extraCost may be hedged, and as many sent again after a refusal for overload. The others are the bursts.
 	extraCost, MostHedges, MostRetries = 10, 10, 100
 	// FirstRetry and LongestRetry bound the pause after a call or a stream has failed.
@@ -80,6 +83,19 @@ const StreamWindow, ConnectionWindow = 1 << 20, 16 << 20
 // ProgressInterval is how often a watch stream asks for progress. The answer spares an idle connection its probe.
 func ProgressInterval(idleProbe time.Duration) time.Duration {
 	return max(idleProbe*9/10, progressEvery)
+}
+
+// HedgeDelay is how long a write, or a read of one key, waits before it is also sent to a second replica.
+func HedgeDelay(isWrite, hasSpare bool) time.Duration {
+	switch {
+	case isWrite && hasSpare:
+		return hedgeWrite
+	case isWrite:
+		return hedgeWrite + rand.N(writeDialSpread)
+	case hasSpare:
+		return hedgeRead
+	}
+	return hedgeAndDial
 }
 
 // ShunnedSince takes the time at which an endpoint last failed, and is zero unless that was lately.

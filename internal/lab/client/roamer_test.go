@@ -78,10 +78,10 @@ func TestARoamerActsAsPackageClientDoes(t *testing.T) {
 }
 
 func makeCalls(t *testing.T, c caller) {
+	mustCall(t, c, &pb.RangeRequest{Key: []byte("slow")}) // which leaves a spare, so that a write is hedged soon
 	for _, key := range []string{"plain", "swallowed", "overloaded", "timed out"} {
 		mustCall(t, c, &pb.PutRequest{Key: []byte(key)})
 	}
-	mustCall(t, c, &pb.RangeRequest{Key: []byte("slow")})
 }
 
 func mustCall(t *testing.T, c caller, request proto.Message) {

@@ -80,24 +80,11 @@ func (c *roamingCall) keepDeadline() {
 func (c *roamingCall) roundOn(l *link) {
 	first := &attempt{link: l}
 	c.first, c.next = first, nil
-	if delay := c.hedgeDelay(); delay > 0 {
+	if len(c.read.GetRangeEnd()) == 0 {
 		c.hedges.Earn()
-		c.loop.Soon(delay, func() { c.hedge(first) })
+		c.loop.Soon(rules.HedgeDelay(c.read == nil, c.spare != nil), func() { c.hedge(first) })
 	}
 	c.send(first)
-}
-
-// hedgeDelay returns zero for a call that is not to be hedged.
-func (c *roamingCall) hedgeDelay() time.Duration {
-	switch {
-	case c.read == nil:
-		return rules.HedgeWrite
-	case len(c.read.RangeEnd) > 0:
-		return 0
-	case c.spare != nil:
-		return rules.HedgeRead
-	}
-	return rules.HedgeAndDial
 }
 
 func (c *roamingCall) hedge(slow *attempt) {
