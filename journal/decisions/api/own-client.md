@@ -53,7 +53,31 @@ All of it on a machine that others were using.
 | The proxy's memory | 41 MB, of which 28 are the pages of the binary. The target was 50 |
 | The same while 100 watch streams all lag behind a flood | 390 to 480 MB, and 960 in a second flood with the first one's streams open |
 
-The streams' windows of 4 MiB looked like the cause of that memory, and were not: it was 415 MB with 256 KiB. The likely cause is that each stream holds a few copies of one large response. The window is now 1 MiB.
+The streams' windows of 4 MiB looked like the cause of that memory, and were not: it was 415 MB with 256 KiB. The window is now 1 MiB.
+
+### The proxy's memory in a flood
+
+A watcher that lags gets responses of 256 KB. Each stream held several copies: its frames, one piece, the decoded form, the encoded one, and the next response. gRPC's pool gives such a piece a whole megabyte.
+These are peaks of `BenchmarkTheProxy/flood` on three busy cores, and vary twofold from run to run.
+
+| Change | Peak, MB |
+|---|---|
+| None | 708, and 848 in a longer flood |
+| No pool of buffers | 310 |
+| That, and a window of 256 or 64 KiB | 157; 353 |
+| A pool without the large size, no reading ahead, and the decoded form dropped before a send waits | 326 and 335. With a window of 256 KiB, 159 to 306 |
+| **All but the first event stay encoded, and nothing is read ahead of a backlog** | **172 and 278** |
+| That, and a window of 256 KiB | 214 and 224 |
+| That, a window of 64 KiB and a collection at each quarter of growth | 132 and 132 |
+
+The window stays, since 256 KiB carries only about 100 MB/s at 2 ms, which an API server of 250,000 nodes needs.
+**The target of 50 MB is missed while streams lag.** gRPC takes a whole message in before it hands any over, and queues a whole one for the caller, so each stream holds two or three whatever the window.
+To do better, a replica would have to send this client smaller responses, or the proxy would have to close a lagging stream's upstream and resume it later. Neither was built.
+
+### A history, and a module of its own
+
+`torture run --client --secure` with seeds 9100 and 9101 made 71 faults and 53 installs. It acknowledged 3,089 writes through the client and the proxy, ended none unknown, and passed the checker.
+A program outside the checkout fetched the package with `go get` through a git URL, registered a key and followed it. It also passes `go vet` for macOS and Windows.
 
 ### Under a fleet
 
@@ -72,7 +96,7 @@ The servers had cores to spare, and writes stayed late for tens of seconds. That
 It now pauses longer, and only one call in ten may be sent again for that reason. **That has not been run at this size,** and refusals were not counted, so the cause is a guess.
 With 50 clients at a light load, a killed leader failed none of 2,690 calls, and the slowest took 99 ms.
 
-The direct fleet was not tried: 90,000 connections of grpc-go do not fit beside the servers. Its target needs the generator's lean client to act as this one does.
+[Later runs](../development/a-fleet-on-our-own-client.md) use a lean copy of the client, which fits beside the servers.
 
 ## What a second model's tests found
 

@@ -20,3 +20,5 @@ The research, the benchmark, the checkers and the shape of the code.
 | [real-conditions](real-conditions.md) | The fleets under real conditions | current |
 | [a-crowd-on-eight-cores](a-crowd-on-eight-cores.md) | A reconnecting crowd on the load's eight cores | current |
 | [shorter-manual](shorter-manual.md) | A shorter manual | current |
+| [copies-on-separate-machines](copies-on-separate-machines.md) | The real conditions and the four faults against a running cluster | current |
+| [a-fleet-on-our-own-client](a-fleet-on-our-own-client.md) | A lean copy of our client, and what a fleet showed of the real one | current |

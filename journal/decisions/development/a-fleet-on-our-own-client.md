@@ -1,0 +1,55 @@
+# A fleet on our own client
+
+**Status:** current.
+
+## The problem
+
+Package `client` promises that no failure fails a call, and is meant to carry the direct fleet to 400,000 machines. Neither had been measured at size.
+The one try, with 125,000 machines, failed 27% of its calls in a dark zone, and its load generator was saturated.
+
+| Option | Verdict |
+|---|---|
+| Make the package cheaper | In a worker's profile, its own code was 9% of the time, and most of the rest grpc-go's. A call with its five events cost the worker about 110 µs. The Kubernetes fleet makes 65,000 a second, and the direct fleet has 90,000 connections. No saving in the package makes either fit on 8 cores |
+| **A lean copy of it on the generator's loop, and the package itself for a share of the connections** | Chosen: `--client lean-swapline` |
+
+A copy can drift from its original. So both take their times, budgets and judgements of errors from `clientwire/rules`, and two tests compare them.
+One takes both through a swallowed write, refusals, a slow read and a dark connection, and compares what the replicas hear. It found at once that the copy trusted a spare after a hedged read, which the package does not.
+The other compares the requests of the fleet's mirrors with those of `Follow` and `Register`.
+
+The copy leaves out discovery and zones. Its deadline header is always 5 s, and it closes a connection that it leaves, where the package first resets each call.
+The real clients in a run are the package's `Conn`, under the fleet's own mirrors, so that their answers get the same checks.
+
+## What `direct-cached` plays
+
+95% of the reads come from the agent's copy, and the rest are linearizable. Each of an agent's two mirrors has a stream of its own, asks for progress every 13.5 s, and makes a linearizable read every 30 s. Each lease has a stream too.
+
+- **The swap is another one than for etcd's clients.** Nobody steers requests away from the victim. Its sixth of the clients notice the silence and dial elsewhere, all within about 3 s, and no call of theirs may fail. On its return it has few clients, and no crowd lists again.
+- It needs a read replica, since the other voters could not open files for the victim's clients.
+- While a replica is away, one call can be several attempts. The gate on one attempt's wait then goes by the bystander alone. Before, it went by the agent's nominal home, which such a client ignores.
+
+## What the fleet showed of the client
+
+| Finding | Change | By itself |
+|---|---|---|
+| A crowd's handshakes queue for longer than 150 ms, so each client dialled a second and a third replica, which lengthened the queue | The second dial comes after 400 ms. A call still leaves a dark zone within 1 s | 1,800 clients of a frozen replica, on three cores, one run each: 3,172 dials became 2,087, and the slowest write 3.7 s became 1.5 |
+| The budget for hedges is each client's own, so it does not bind a fleet of quiet ones. When a disk held all writes for over 1 s, the proxied fleet's 900 copies made 1,097 dials | A write's hedge that needs a dial waits from 0.5 to 2 s, drawn for each write | 1,800 clients and a stall of 1 s, two runs each: 184 and 212 dials became 38 and 43. It costs a quiet client up to 1.5 s more at a replica that answers probes and is cut off |
+| A hedge read the reply's type while the first copy was filling the reply in | It takes the type beforehand | Found by the race detector, on starved cores |
+
+Reads still dial for a hedge after 250 ms. No run has shown that to do harm, though an election can take that long.
+
+## What it showed of the benchmark
+
+The first small run cancelled 38 quiet watches although it claimed a minute of history. The replayed history's floor was counted back from the start of the traffic, which comes after a put for each lease.
+So **in the direct and proxied fleets, the first compaction had always dropped the whole replayed minute.** Earlier figures for those two have 10 to 30 s of history, and one heavy compaction in the steady stretch.
+
+## Measured
+
+No answer was wrong, no lease was lost and no watch listed again in any of these. They are single runs, on a machine that others were using, with 8 cores of load.
+
+| Fleet | Fault | Calls that failed | Slowest call | Other gates |
+|---|---|---|---|---|
+| `direct-cached`, 400,000, before the first two changes | Swap | 1,544 of 2,253,451 | 7.6 s | All passed |
+| `proxied`, 250,000, a tenth real, before the second | Dark zone | 0 of 7,677,354 | 1.9 s | Read p99 of 68 ms, with the generator at 6.9 cores |
+| The same | Killed leader | 0 | 0.55 s | Read p99 of 80 ms, with the generator at 7.0 cores |
+
+The 1,544 waited for the generator. A dial costs it about 1.2 ms, it had a third of its time to spare, and 15,000 dials queued for up to 3.9 s. It now makes their keys beforehand, as for a surge.
