@@ -170,7 +170,7 @@ func (c *call) hedgeDelay(l *link) time.Duration {
 	}
 	c.conn.hedges.Earn()
 	_, hasSpare, _ := c.conn.pool.state()
-	return rules.HedgeDelay(c.class == write, hasSpare) + 4*l.roundTrip()
+	return rules.HedgeDelay(c.class == write, hasSpare, c.conn.pool.config.IdleProbe) + 4*l.roundTrip()
 }
 
 // A hedge is the second copy of a round. Its reply and error may be read once it is done.
@@ -197,9 +197,9 @@ func (c *call) hedge(ctx context.Context, slow *link, h *hedge, endFirst context
 	defer cancel()
 	h.cancel.Store(&cancel)
 	h.err = errNotHedged
-	_, _, hasChoice := c.conn.pool.state()
+	_, _, mayHedge := c.conn.pool.state()
 	doubt, hasID := c.copies.state()
-	if h.abandoned.Load() || !hasChoice || doubt && !hasID || !c.conn.hedges.Spend() {
+	if h.abandoned.Load() || !mayHedge || doubt && !hasID || !c.conn.hedges.Spend() {
 		return
 	}
 	l, err := c.conn.pool.other(ctx, slow)

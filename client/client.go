@@ -43,6 +43,7 @@ type Config struct {
 	NoDiscovery bool
 	// IdleProbe is how long a connection with only quiet watches may be silent before it is tested. The default of 15 s
 	// suits a fleet. A few important clients can afford 250 ms, and then notice a dark replica within a second.
+	// At a second or less, a slow call also dials for its hedge without the random wait that spreads a fleet's dials.
 	IdleProbe time.Duration
 
 	// Dial opens a connection. The default is that of [net.Dialer].

@@ -49,7 +49,10 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 				race.refused = append(race.refused, r.candidate)
 				failures[r.address] = r.err
 			}
-			race.start(ctx, false)
+			connected, _, _ := p.state()
+			if !connected || len(race.refused) < rules.MostRefusals || race.running > 0 {
+				race.start(ctx, false)
+			}
 		case <-ctx.Done():
 			return nil, ErrClosed // which has closed every link
 		case <-time.After(stagger):

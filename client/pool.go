@@ -40,6 +40,8 @@ type pool struct {
 	dialling  bool
 	lastRound time.Time
 	dialError error
+	// vainRounds counts the last rounds in a row that made no link. A call that succeeds says nothing of those.
+	vainRounds int
 }
 
 // get returns the current link, once there is one. It needs [link.release].
@@ -96,11 +98,12 @@ func (p *pool) prepareSpare(than *link) {
 	}
 }
 
-// state reports which links there are, and whether there is a second endpoint.
-func (p *pool) state() (connected, hasSpare, hasChoice bool) {
+// state reports which links there are, and whether there is hope of a second.
+func (p *pool) state() (connected, hasSpare, mayHedge bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.current != nil, p.spare != nil, len(p.endpoints) > 1
+	refusedLately := p.vainRounds > 0 && time.Since(p.lastRound) < rules.ShunTime
+	return p.current != nil, p.spare != nil, len(p.endpoints) > 1 && !refusedLately
 }
 
 func (p *pool) announce() {
@@ -112,7 +115,8 @@ func (p *pool) announce() {
 // Rounds that lead to no successful call come further and further apart.
 func (p *pool) dialRound() {
 	p.mu.Lock()
-	pause := rules.BackOff(int(p.rounds.Add(1))-1, rules.FirstRedial, rules.LongestRedial) - time.Since(p.lastRound)
+	failures := max(int(p.rounds.Add(1))-1, p.vainRounds)
+	pause := rules.BackOff(failures, rules.FirstRedial, rules.LongestRedial) - time.Since(p.lastRound)
 	p.mu.Unlock()
 	wait.Sleep(p.life, pause)
 	p.mu.Lock()
@@ -128,6 +132,10 @@ func (p *pool) dialRound() {
 		p.config.Logger.Warn("swapline: no replica can be reached", "error", err)
 	}
 	p.dialling, p.lastRound, p.dialError = false, time.Now(), err
+	p.vainRounds++
+	if l != nil {
+		p.vainRounds = 0
+	}
 	switch {
 	case l == nil || l.left.Err() != nil:
 	case p.current == nil:

@@ -126,17 +126,22 @@ func onStage(t *testing.T, test func(t *testing.T, s *stage, c *client.Client)) 
 			pb.RegisterWatchServer(server, p)
 			grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 			go func() { _ = server.Serve(p.listener) }()
-			defer server.Stop()
+			t.Cleanup(server.Stop)
 			s.puppets[address], s.Endpoints = p, append(s.Endpoints, address)
 		}
-		c, err := client.New(s.Config)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer c.Close()
-		timeRead(t, c, new(pb.RangeRequest))
-		test(t, s, c)
+		test(t, s, s.connect(t))
 	})
+}
+
+// connect returns one more client, which has made one read.
+func (s *stage) connect(t *testing.T) *client.Client {
+	c, err := client.New(s.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	timeRead(t, c, new(pb.RangeRequest))
+	return c
 }
 
 func timeRead(t *testing.T, c *client.Client, request *pb.RangeRequest) time.Duration {
@@ -162,13 +167,69 @@ func TestAListLeavesADarkZoneWithinASecond(t *testing.T) {
 }
 
 func TestSlowReadsAreHedgedAndThenMove(t *testing.T) {
-	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
-		s.used.Load().slow.Store(true)
-		for _, limit := range []time.Duration{250 * time.Millisecond, 50 * time.Millisecond, 0} {
-			if took := timeRead(t, c, new(pb.RangeRequest)); took > limit {
-				t.Errorf("a read took %v, want %v", took, limit)
+	for probe, first := range map[time.Duration]time.Duration{time.Second: 250, 0: 1750} {
+		onStage(t, func(t *testing.T, s *stage, _ *client.Client) {
+			s.IdleProbe = probe
+			c := s.connect(t)
+			s.used.Load().slow.Store(true)
+			for _, limit := range []time.Duration{first * time.Millisecond, 50 * time.Millisecond, 0} {
+				if took := timeRead(t, c, new(pb.RangeRequest)); took > limit {
+					t.Errorf("a read took %v, want %v", took, limit)
+				}
+				synctest.Wait()
 			}
+		})
+	}
+}
+
+func (s *stage) countDials() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.dials)
+}
+
+func TestABriefStallMakesFewOfAFleetDial(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, _ *client.Client) {
+		const size = 100
+		var fleet []*client.Client
+		for range size {
+			fleet = append(fleet, s.connect(t))
+		}
+		for _, p := range s.puppets {
+			p.slow.Store(true)
+		}
+		before := s.countDials()
+		ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+		defer cancel()
+		var readers sync.WaitGroup
+		for _, c := range fleet {
+			readers.Go(func() { _, _ = c.Get(ctx, "k") }) // it times out
+		}
+		readers.Wait()
+		if dials := s.countDials() - before; dials > size/2 { // a tenth, on average
+			t.Errorf("%d of %d clients dialled", dials, size)
+		}
+	})
+}
+
+func TestAConnectedClientSeldomDialsReplicasThatAreFull(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
+		s.down.Store(true)
+		busy, before := s.used.Load(), s.countDials()
+		var readers sync.WaitGroup
+		for range 60 { // each second one read is slow, and ten succeed
+			busy.slow.Store(true)
+			readers.Go(func() { timeRead(t, c, new(pb.RangeRequest)) })
 			synctest.Wait()
+			busy.slow.Store(false)
+			for range 10 {
+				time.Sleep(100 * time.Millisecond)
+				timeRead(t, c, new(pb.RangeRequest))
+			}
+		}
+		readers.Wait()
+		if dials := s.countDials() - before; dials > 100 {
+			t.Errorf("it dialled %d times in a minute", dials)
 		}
 	})
 }

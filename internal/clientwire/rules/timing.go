@@ -34,8 +34,8 @@ const (
 	FirstRedial, LongestRedial = 100 * time.Millisecond, 3 * time.Second
 	// ShunTime is how long an endpoint that has failed is dialled last.
 	ShunTime = 30 * time.Second
-	// SpareLife closes a second connection that nothing has used.
-	SpareLife = time.Minute
+	// SpareLife closes a second connection that nothing has used. It may be keeping another client's first one out.
+	SpareLife = 10 * time.Second
 	// DiscoverEvery is the mean time between two looks for a better replica.
 	DiscoverEvery = 2 * time.Minute
 	// QuietSpread spreads the return of watchers that have had no event lately, when their replica goes.
@@ -47,9 +47,11 @@ const (
 	hedgeRead, hedgeAndDial = 50 * time.Millisecond, 250 * time.Millisecond
 	// hedgeWrite outlasts an election. It is for a replica that answers probes and is cut off from the others.
 	hedgeWrite = 500 * time.Millisecond
-	// If that takes a new connection, it waits up to writeDialSpread longer. A slow disk holds up the writes of a
-	// whole fleet, whose dials would all come at once and help nobody. A client with many writes soon draws a short wait.
-	writeDialSpread = 1500 * time.Millisecond
+	// A hedge that needs a dial waits up to dialSpread longer. A slow disk or network holds up a whole fleet, whose
+	// dials would all come at once and slow it further. A client with many calls soon draws a short wait.
+	dialSpread = 1500 * time.Millisecond
+	// A client that probes at least every eagerProbe is one of a few, and so needs no spread.
+	eagerProbe = time.Second
 	// One call in extraCost may be hedged, and as many sent again after a refusal for overload. The others are the bursts.
 	extraCost, MostHedges, MostRetries = 10, 10, 100
 	// FirstRetry and LongestRetry bound the pause after a call or a stream has failed.
@@ -76,6 +78,9 @@ const (
 // MostStrikes failures in a row make the client look for another replica. One can be an election's.
 const MostStrikes = 2
 
+// MostRefusals end a round of dials, if the client has a connection already. The replicas may all be full.
+const MostRefusals = 2
+
 // Fixed windows spare the ping with which gRPC follows each reply. A stream that is read slowly holds
 // its whole window in memory. This one carries 4 Gbit/s at 2 ms, and a larger message is not held to it.
 const StreamWindow, ConnectionWindow = 1 << 20, 16 << 20
@@ -86,16 +91,17 @@ func ProgressInterval(idleProbe time.Duration) time.Duration {
 }
 
 // HedgeDelay is how long a write, or a read of one key, waits before it is also sent to a second replica.
-func HedgeDelay(isWrite, hasSpare bool) time.Duration {
-	switch {
-	case isWrite && hasSpare:
-		return hedgeWrite
-	case isWrite:
-		return hedgeWrite + rand.N(writeDialSpread)
-	case hasSpare:
-		return hedgeRead
+func HedgeDelay(isWrite, hasSpare bool, idleProbe time.Duration) time.Duration {
+	delay := hedgeAndDial
+	if isWrite {
+		delay = hedgeWrite
+	} else if hasSpare {
+		delay = hedgeRead
 	}
-	return hedgeAndDial
+	if !hasSpare && idleProbe > eagerProbe {
+		delay += rand.N(dialSpread)
+	}
+	return delay
 }
 
 // ShunnedSince takes the time at which an endpoint last failed, and is zero unless that was lately.

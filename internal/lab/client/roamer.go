@@ -33,11 +33,12 @@ type roamer struct {
 
 	current, spare *link
 	// waiting run when either of those may have changed.
-	waiting   []func()
-	dialling  bool
-	rounds    int // of dials, since a call last succeeded
-	lastRound time.Time
-	links     int // so far
+	waiting    []func()
+	dialling   bool
+	rounds     int // of dials, since a call last succeeded
+	vainRounds int // in a row, that made no link
+	lastRound  time.Time
+	links      int // so far
 
 	slots           rules.Slots
 	hedges, retries rules.Allowance
@@ -113,7 +114,8 @@ func (r *roamer) ready(than *link) *link {
 	}
 	if !r.dialling && !r.closed {
 		r.dialling = true
-		pause := rules.BackOff(r.rounds, rules.FirstRedial, rules.LongestRedial) - time.Since(r.lastRound)
+		failures := max(r.rounds, r.vainRounds)
+		pause := rules.BackOff(failures, rules.FirstRedial, rules.LongestRedial) - time.Since(r.lastRound)
 		r.rounds++
 		r.loop.Soon(pause, func() { (&dialRace{roamer: r, waiting: r.candidates(), stagger: rules.DialStagger}).start() })
 	}
@@ -189,6 +191,10 @@ func (r *roamer) candidates() []*place {
 // endRound takes the link that a round of dials has made, which may be nil.
 func (r *roamer) endRound(l *link) {
 	r.dialling, r.lastRound = false, time.Now()
+	r.vainRounds++
+	if l != nil {
+		r.vainRounds = 0
+	}
 	switch {
 	case l == nil || l.left:
 	case r.closed || r.spare != nil:
@@ -245,6 +251,7 @@ type dialRace struct {
 	waiting []*place
 	begun   []*leanConn
 	running int
+	refused int
 	stagger time.Duration
 	best    *link // it answers, but does not serve
 	turn    int   // counts what has happened, so that a timer can tell that it is out of date
@@ -289,13 +296,16 @@ func (d *dialRace) dialled(at *place, l *link, serving bool) {
 	if !serving {
 		at.failed = time.Now()
 	}
+	if l == nil {
+		d.refused++
+	}
 	if !d.over && (serving || d.best == nil) {
 		d.best, l = l, d.best
 	}
 	if l != nil {
 		l.close()
 	}
-	if serving {
+	if serving || d.current != nil && d.refused >= rules.MostRefusals && d.running == 0 {
 		d.finish()
 	} else if !d.over {
 		d.start()

@@ -82,7 +82,8 @@ func (c *roamingCall) roundOn(l *link) {
 	c.first, c.next = first, nil
 	if len(c.read.GetRangeEnd()) == 0 {
 		c.hedges.Earn()
-		c.loop.Soon(rules.HedgeDelay(c.read == nil, c.spare != nil), func() { c.hedge(first) })
+		delay := rules.HedgeDelay(c.read == nil, c.spare != nil, c.dialer.idleProbe())
+		c.loop.Soon(delay, func() { c.hedge(first) })
 	}
 	c.send(first)
 }
@@ -92,7 +93,8 @@ func (c *roamingCall) hedge(slow *attempt) {
 		return
 	}
 	slow.link.conn.Poll() // a real client would have read its reply by now
-	if slow.ended || len(c.places) < 2 || !c.hedges.Spend() {
+	refusedLately := c.vainRounds > 0 && time.Since(c.lastRound) < rules.ShunTime
+	if slow.ended || len(c.places) < 2 || refusedLately || !c.hedges.Spend() {
 		return
 	}
 	c.keepDeadline()

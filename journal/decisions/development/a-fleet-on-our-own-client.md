@@ -33,9 +33,9 @@ The real clients in a run are the package's `Conn`, under the fleet's own mirror
 |---|---|---|
 | A crowd's handshakes queue for longer than 150 ms, so each client dialled a second and a third replica, which lengthened the queue | The second dial comes after 400 ms. A call still leaves a dark zone within 1 s | 1,800 clients of a frozen replica, on three cores, one run each: 3,172 dials became 2,087, and the slowest write 3.7 s became 1.5 |
 | The budget for hedges is each client's own, so it does not bind a fleet of quiet ones. When a disk held all writes for over 1 s, the proxied fleet's 900 copies made 1,097 dials | A write's hedge that needs a dial waits from 0.5 to 2 s, drawn for each write | 1,800 clients and a stall of 1 s, two runs each: 184 and 212 dials became 38 and 43. It costs a quiet client up to 1.5 s more at a replica that answers probes and is cut off |
+| On separate machines, five voters held 18,000 of their 18,976 connections each, on a network that was short of packets. Hedges' dials filled the rest, and 9,000 clients then made 560,000 dials in 130 s. The fleet never recovered, and lost leases. With seven replicas it failed no call | Any call's success had reset the back-off of dials, and each round tried every replica. Now only a new connection resets it, a connected client stops a round after two refusals and then hedges nothing for 30 s, and an unused spare closes after 10 s | One client of full replicas, on a virtual clock: 5,695 dials in a minute became 30 |
+| Reads' hedges are the likely start of that | They wait up to 1.5 s longer too. A client that probes often, as the proxy does, is one of few and does not | 100 clients and a stall of 400 ms: all dialled, and now about a tenth do. A quiet client's read at a slow replica can take 1.75 s, and at a silent one 0.7 s, where both took 0.25 |
 | A hedge read the reply's type while the first copy was filling the reply in | It takes the type beforehand | Found by the race detector, on starved cores |
-
-Reads still dial for a hedge after 250 ms. No run has shown that to do harm, though an election can take that long.
 
 ## What it showed of the benchmark
 
@@ -48,8 +48,8 @@ No answer was wrong, no lease was lost and no watch listed again in any of these
 
 | Fleet | Fault | Calls that failed | Slowest call | Other gates |
 |---|---|---|---|---|
-| `direct-cached`, 400,000, before the first two changes | Swap | 1,544 of 2,253,451 | 7.6 s | All passed |
-| `proxied`, 250,000, a tenth real, before the second | Dark zone | 0 of 7,677,354 | 1.9 s | Read p99 of 68 ms, with the generator at 6.9 cores |
+| `direct-cached`, 400,000, before the changes above | Swap | 1,544 of 2,253,451 | 7.6 s | All passed |
+| `proxied`, 250,000, a tenth real, with only the first change | Dark zone | 0 of 7,677,354 | 1.9 s | Read p99 of 68 ms, with the generator at 6.9 cores |
 | The same | Killed leader | 0 | 0.55 s | Read p99 of 80 ms, with the generator at 7.0 cores |
 
 The 1,544 waited for the generator. A dial costs it about 1.2 ms, it had a third of its time to spare, and 15,000 dials queued for up to 3.9 s. It now makes their keys beforehand, as for a surge.
