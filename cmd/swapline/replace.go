@@ -31,6 +31,9 @@ func (c *replaceCommand) Run(ctx context.Context) error {
 	told := ""
 	for deadline := time.Now().Add(c.Wait); ; {
 		progress, err := ask(ctx, c.rootClient, admin.Replace, order)
+		if err != nil && order.OnlyAsk {
+			return fmt.Errorf("after the replacement had begun, which does not need this command to finish: %w", err)
+		}
 		if err != nil {
 			return err
 		}

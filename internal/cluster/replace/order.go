@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/cluster/census"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/state"
@@ -141,21 +140,44 @@ func (s situation) toReplace(word string) (member, error) {
 }
 
 func (a *Agent) findCandidate(ctx context.Context, word string) (candidate, error) {
-	named := slices.DeleteFunc(a.ReadReplicas(ctx), func(r census.Card) bool {
-		return word != r.Name && !peer.Overlap(r.PeerURLs, []string{word})
-	})
+	var named []state.Member
+	for _, r := range a.ReadReplicas(ctx) {
+		if word == r.Name || peer.Overlap(r.PeerURLs, []string{word}) {
+			named = append(named, state.Member{ID: r.ID, Name: r.Name, PeerURLs: r.PeerURLs})
+		}
+	}
 	if len(named) == 0 {
-		return candidate{}, refusef("no read replica with the name or peer URL %.70q follows this cluster: "+
-			"start it with --follow, and wait until `swapline status` shows it", word)
+		return a.findEnrolled(ctx, word)
 	}
 	if len(named) > 1 {
 		return candidate{}, refusef("%d read replicas share the name or URL %.70q: a voter needs its own", len(named), word)
 	}
-	c, err := a.interview(ctx, state.Member{ID: named[0].ID, Name: named[0].Name, PeerURLs: named[0].PeerURLs})
+	c, err := a.interview(ctx, named[0])
 	if err != nil {
 		return c, refusef("%v", err)
 	}
 	return c, nil
+}
+
+// findEnrolled finds a read replica that the census has missed, as it does for a moment when one changes its upstream.
+func (a *Agent) findEnrolled(ctx context.Context, word string) (candidate, error) {
+	view := a.Store.Backend.Pin()
+	enrolled, err := state.ReadReplicas(view)
+	view.Release()
+	if err != nil {
+		return candidate{}, err
+	}
+	for _, r := range enrolled {
+		if word != r.Name && !peer.Overlap([]string{r.URL}, []string{word}) {
+			continue
+		}
+		c, err := a.interview(ctx, state.Member{Name: r.Name, PeerURLs: []string{r.URL}})
+		if err == nil && c.Name == r.Name {
+			return c, nil
+		}
+	}
+	return candidate{}, refusef("no read replica with the name or peer URL %.70q follows this cluster: "+
+		"start it with --follow, and wait until `swapline status` shows it", word)
 }
 
 // progressOf says that it is done only once another voter can be stopped, and a crash of all would not undo it.

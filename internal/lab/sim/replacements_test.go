@@ -499,3 +499,24 @@ func TestAMemberThatIsAddedAtAReplacedVotersAddressExitsOnceRemoved(t *testing.T
 		})
 	})
 }
+
+// Its place has had too many holders since to list it.
+//
+// Promises: replace-4.
+func TestAVoterThatReturnsAfterManyReplacementsKeepsItsDisk(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		away := o.replaceRunning(o.machines[2])[0]
+		before := o.write(away)
+		holder := away
+		for range 9 {
+			heir := o.startHeir("", 0)
+			o.crash(holder)
+			o.replace(heir, holder, heir)
+			holder = heir
+		}
+		o.start(away)
+		o.awaitReadReplica(away, o.write(holder))
+		o.requireKept(away, before)
+	})
+}
