@@ -68,7 +68,7 @@ func (g *generation) pretendsToLag() bool {
 func (g *generation) commitAwaited() bool {
 	g.handle.mu.Lock()
 	defer g.handle.mu.Unlock()
-	return g.flushesAwaited > g.flushesCommitted
+	return g.flushesAwaited > g.flushesCommitted || g.loan != nil
 }
 
 func (g *generation) nextFlushIsDue() bool {

@@ -76,11 +76,12 @@ func (b *Batch) borrowFile() error {
 }
 
 // lend is the flusher's side of borrowFile. It returns when the loan is over.
+// A lag has to end first, since nothing could commit it during the loan, as Close must.
 func (g *generation) lend() {
 	h := g.handle
 	h.mu.Lock()
 	l := g.loan
-	if l == nil || h.view.Load().upper != noChanges {
+	if l == nil || h.view.Load().upper != noChanges || g.base.isDraft() {
 		h.mu.Unlock()
 		return
 	}

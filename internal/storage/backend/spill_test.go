@@ -52,3 +52,12 @@ func TestSwapAndCloseDropASpilledBatch(t *testing.T) {
 	r.expect(1400)
 	r.awaitOneFile()
 }
+
+// A file that is lent takes no flush, so Close could not end a lag that the loan had found.
+func TestCloseDropsABatchThatSpilledWhileTheFileLagged(t *testing.T) {
+	r := laggingReplica(t, func() error { return nil })
+	r.applyTo(2000)
+	r.spillTo(patient(t), 2900)
+	check(t, r.Close())
+	r.afterCrash().expect(2000)
+}
