@@ -70,6 +70,9 @@ These are peaks of `BenchmarkTheProxy/flood` on three busy cores, and vary twofo
 | That, and a window of 256 KiB | 214 and 224 |
 | That, a window of 64 KiB and a collection at each quarter of growth | 132 and 132 |
 
+On a quiet machine of 32 cores, the chosen form peaked at 178 MB, and at 43 MB without a flood. It added 0.33 ms to a read and to a put there, in one run, which misses the target of 0.3.
+On three cores it added 0.18 to 0.38 ms, and 0.16 to 0.21 with `GOMAXPROCS=1`. So about half is probably the waking of threads. One processor would cap the proxy's throughput, and was not taken.
+
 The window stays, since 256 KiB carries only about 100 MB/s at 2 ms, which an API server of 250,000 nodes needs.
 **The target of 50 MB is missed while streams lag.** gRPC takes a whole message in before it hands any over, and queues a whole one for the caller, so each stream holds two or three whatever the window.
 To do better, a replica would have to send this client smaller responses, or the proxy would have to close a lagging stream's upstream and resume it later. Neither was built.

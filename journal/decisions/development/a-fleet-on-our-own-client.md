@@ -53,3 +53,27 @@ No answer was wrong, no lease was lost and no watch listed again in any of these
 | The same | Killed leader | 0 | 0.55 s | Read p99 of 80 ms, with the generator at 7.0 cores |
 
 The 1,544 waited for the generator. A dial costs it about 1.2 ms, it had a third of its time to spare, and 15,000 dials queued for up to 3.9 s. It now makes their keys beforehand, as for a surge.
+
+### On a quiet machine
+
+333452ff played `direct-cached` under real conditions, with seeds 9201 to 9206, on 32 virtual cores that ran nothing else. Each row is one run, in the order of the seeds. No answer was wrong, no lease was lost and no watch listed again.
+
+| Machines | Fault | Cores of load; of servers | Verdict | Calls that failed | Slowest call | Read p99, ms | Servers' cores busy |
+|---|---|---|---|---|---|---|---|
+| 400,000 | Swap | 10; 22 | **Not held.** The host took 2.4 cores | 189,842 of 5,143,485 | 8.5 s | 35 > 5,110 | 12.3 > 16.9 |
+| 250,000 | Dark zone | 10; 22 | Held | 0 of 2,375,404 | 1.7 s | 15 | 11.0 > 11.3 |
+| 500,000 | Swap | 10; 22 | Not held: those calls, and one read of 582 ms | 62 of 3,055,232 | 5.5 s | 33 > 44 | 14.5 > 14.7 |
+| 250,000 | Killed leader | 10; 22 | Not held: 3.7% of the reads and 1.8% of the writes were late afterwards | 0 of 732,151 | 2.2 s | 13 > 541 | 10.8 > 14.5 |
+| 250,000 | Rolling restart | 10; 22 | Broke off at the third replica's drain | No verdict | | 13 > 19 | 10.8 > 15.0 |
+| 400,000 | Swap | 8; 24 | **Held** | 0 of 1,954,583 | 2.8 s | 21 > 20 | 12.8 > 13.4 |
+
+So **400,000 was held in one run of two,** and 500,000 on half of the cores is out of reach: it keeps 14.5 busy.
+
+## What stands in the way
+
+- **A fleet that is slowed for some seconds may stay slow.** In the first run, nearly all writes were late from 38 s on, 17 s after the return, and the replica took 49 s to catch up. The generator rose from about 6 cores to 8.5, which suggests dials again. That run's counts were not kept, so the cause is not known.
+  The spread only delays a hedge's dial, and a stall of over 2 s still makes every client dial. A replica could tell its clients that the whole cluster is slow.
+- **The crowd's dials.** After the killed leader, 15,383 dials waited up to 1.5 s for the generator, which is what the late reads look like. Real clients would not wait so. The servers' own share of a crowd has not been separated from it.
+- **Open files.** Six replicas have room for 114,000 connections. Clients do not go back to a restarted replica soon enough, so by the third drain the others are probably full. `swapline drain` then got an EOF from `/drain`, as a full replica would give. The replica's log was not kept.
+- **The broadcast** is the servers' largest cost: a fifth of a follower's time goes on sending events, one write to a socket for each.
+- The Kubernetes fleet has not been played with the lean copy.
