@@ -24,7 +24,7 @@ var run = bench.Options{
 	},
 	Script: bench.Script{
 		Fault: bench.Partition, Steady: 3 * time.Second, Retain: 1500 * time.Millisecond, Settle: 2 * time.Second,
-		CatchUp: time.Minute, LinkRate: 25_000_000, WholeFiles: true,
+		CatchUp: time.Minute, LinkRate: 25_000_000, WholeFiles: true, Swaps: 1,
 	},
 	Options:   testbed.Options{Replicas: 5},
 	Generator: bench.Generator{Workers: 1, Copies: 1},
