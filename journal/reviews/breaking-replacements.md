@@ -23,10 +23,10 @@ The voters that were current lost no acknowledged write in any story. The seriou
 ## What is left
 
 - Former voters that are all rolled back and lose their counters, or a majority of them with their memory, elect a leader before the real one's call arrives, and answer from the old state. In the one such story that was followed to its end, before the fixes, the store then stopped over the conflict. These are cases 2 and 3 of the [fault model](../../docs/guarantees.md#the-fault-model). Replacements make them likelier, since the old machines stay in service.
-- A replaced voter's disk cannot bootstrap a cluster. The runbook says so, but the other voters say only that it "has not answered".
-- The command says that no such read replica follows the cluster, if that one has just restarted or changed its upstream. A second try works.
-- The command fails if its only endpoint is the old voter, and that stays closed for 10 s. The cluster goes on, but the error does not say so.
-- Our client looks for replicas every two minutes. When three new machines replaced all its endpoints, which were then killed, within a minute, it found none. With heirs that ran before it started, its watch and lease went on.
+- A replaced voter's disk cannot bootstrap a cluster. The runbook says so, but the other voters said only that it "has not answered". They now give the reason.
+- The command says that no such read replica follows the cluster, if that one has just restarted or changed its upstream. The leader now also looks in the store's list of read replicas, which has no test.
+- The command fails if its only endpoint is the old voter, and that stays closed for 10 s. The cluster goes on, and the error now says so.
+- Our client looks for replicas every two minutes. When three new machines replaced all its endpoints, which were then killed, within a minute, it found none. With heirs that ran before it started, its watch and lease went on. This is a known issue. Looking again after each change of connection would end it, but adds a call for each client to a failover, which was not measured.
 
 ## What held
 

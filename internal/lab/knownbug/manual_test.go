@@ -44,7 +44,7 @@ func allTests(t *testing.T) map[string]bool {
 		}
 		return nil
 	}
-	for _, dir := range []string{"cmd", "examples", "internal"} {
+	for _, dir := range []string{"client", "cmd", "examples", "internal"} {
 		if err := fs.WalkDir(project, dir, visit); err != nil {
 			t.Fatal(err)
 		}

@@ -520,3 +520,18 @@ func TestAVoterThatReturnsAfterManyReplacementsKeepsItsDisk(t *testing.T) {
 		o.requireKept(away, before)
 	})
 }
+
+func TestAcceptedVotersSayThatTheirSettingsListAReplacedOne(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		heir := o.replaceRunning(o.machines[2])[0]
+		time.Sleep(5 * time.Second) // for the old voter to enrol as a read replica
+		o.crash(heir)
+		o.accept(o.machines...)
+		o.start(o.machines...)
+		waiting := o.machines[0]
+		time.Sleep(foundingTime)
+		reason := waiting.process.Load().replica.Load().Self().Obstacle()
+		o.require(strings.Contains(fmt.Sprint(reason), "but as a read replica"), "it says: %v", reason)
+	})
+}
