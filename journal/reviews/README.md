@@ -10,6 +10,7 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [contradictions](contradictions.md) | How each of 24 contradictions in the documents was settled | current |
 | [design-review](design-review.md) | Four model-made reviews of the design, its assumptions and the manual, and what stands | current |
 | [first-use](first-use.md) | A model-made trial of the manual by a newcomer: what worked, what confused and what was mended | current |
+| [second-use](second-use.md) | A model-run trial of identities, a shipped archive, recovery and replacement from the manual alone | current |
 | [known-failures](known-failures.md) | 35 failures of similar systems, each with the test or the reason that rules it out | current |
 | [leads-access](leads-access.md) | Leads about access | current |
 | [leads-founding](leads-founding.md) | Leads on which cluster a disk joins | current |
