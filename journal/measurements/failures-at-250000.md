@@ -9,7 +9,7 @@ Only the swap had a verdict at 250,000 machines. A run needs 32 cores that do no
 1. Is each fleet also held, under real conditions, through a killed leader, a dark zone and a rolling restart? What do a power cut, a stalled disk and twice the load do to it?
 2. The same for the direct fleet once its heap is in huge pages, and for an upgrade from release 5.
 3. Does room for repeated keep-alives end the storm after an overload or a power cut?
-4. Do memory, the file and the latencies stay level through half an hour of swaps?
+4. Do memory, the file and the latencies stay level through half an hour of swaps? And is half of the direct fleet held through the two faults that the whole is not?
 
 The machines were virtual, with 24 cores for the replicas and 8 for the load. Their hosts kept 0.5 to 4.8 cores waiting, and the first had newer processors than the rest.
 Their disks had 24 GB free, so **the Kubernetes fleet had real values,** and the others encrypted ones. Each cell is one run with seed 1, unless it says otherwise.
@@ -91,3 +91,22 @@ The direct fleet's servers were not overloaded: they refused nothing, and a byst
 
 **Refusals are cheap, but slow.** A write can wait 1 s for the throttle and 3 s for the leader's window before it is refused, and 3,495 of Kubernetes' passed their deadline of 5 s.
 A shorter wait in a window that has stood for seconds would mend that. It was not built, since slow disks make such a window stand too, and their bursts must not be refused.
+
+## Half an hour, with ten swaps
+
+The Kubernetes fleet ran on c51ccbc1, with `--swaps 10 --steady 155s`. The host kept 2.1 cores waiting. **It was not held.** None of 478 million answers was wrong, and each swap took one install.
+
+| Steady stretch | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Read p99, ms | 21 | 18 | 36 | 13 | 48 | 1,800 | 45 | 53 | 64 | 52 |
+| Write p99, ms | 139 | 51 | 418 | 46 | 721 | 5,010 | 4,190 | 1,770 | 475 | 209 |
+| Peak memory, GB | 0.54 | 0.57 | 0.52 | 0.65 | 1.2 | 2.6 | 1.6 | 1.0 | 1.1 | 0.90 |
+| File, GB | 3.5 | 3.6 | 3.6 | 3.7 | 3.7 | 3.6 | 3.6 | 3.5 | 3.6 | 3.9 |
+
+- **The file stayed level. The latencies did not,** and peak memory followed the queues of writes. Between those, replicas were back at 430 to 520 MB after twenty minutes.
+- **The machine's disk failed for three minutes,** in the sixth round. For most of that time it took under 3 MB and 15 writes a second, against the usual 140 MB and 5,000. All five replicas shared it. They recovered by themselves once it did.
+- The late reads of the last three stretches were not traced, so a drift in the servers is not ruled out.
+- Before the disk failed, four swaps of five missed a gate after the return: three by a watch delay of 1.0 to 1.6 s, and one by a write p99 of 451 ms.
+
+**A lead.** While every disk hung, the leader's flusher counted as stalled beside another's, and it handed over. The votes could not be synced, so there was no leader for about 25 s, and reads failed that the old one could have answered.
+The guard against that, that a majority could sync a vote, had let it pass. This has no test, and is not mended.
