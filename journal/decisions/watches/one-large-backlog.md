@@ -20,7 +20,7 @@ Each cell is the share of the time that one goroutine was not waiting for its ne
 | Stage | Before, at 375 MB/s | Its limit, MB/s of events | Now |
 |---|---|---|---|
 | The lender's readers, six goroutines | 2.7 of 6 with real values; 1.4 with encrypted | Over 800 | 2.0; 0.5, at 430 to 490 MB/s |
-| The line within a zone. The borrower reads, decrypts and checks it on one goroutine | 78% | **About 540** | About 900 |
+| The line within a zone. The borrower reads, decrypts and checks it on one goroutine | 78% | **About 540** | About 900, by its share |
 | The line between zones, from another run on a busier machine | Both ends waited | **About 360** | Half the bytes |
 | The hub | 16% | Over 2,000 | |
 | Framing, TLS and the socket, for the client | 50% | About 770 | The same |
@@ -34,7 +34,7 @@ One loop sent an eighth of the fleet's requests, and also read, decrypted, decod
 They now have a goroutine of their own for a watcher of everything (`lab/client/apart.go`). The loop makes every check as before, and opens the windows only as it takes the bytes.
 
 That is how grpc-go is built: one goroutine reads and decrypts, and another decodes. `BenchmarkBacklog` in `lab/client` compares the two clients.
-By a profile, clientv3's busier goroutine takes 0.9 ms for a megabyte, which allows about 1,100 MB/s on free processors. On four crowded ones, shared with the server, it took 250 to 360.
+By a profile, clientv3's busier goroutine takes 0.9 ms for a megabyte, which allows about 1,100 MB/s on free processors. On four crowded ones, shared with the server, it took 250 to 360 MB/s, and the lean client 480 to 670 without its checks. The benchmark has not been run on a quiet machine.
 The generator's loop takes about as long for a megabyte, and has only the two thirds of its time that its requests leave.
 
 An API server also decodes each object, which no client here does. That would be slower than any of these, and is no work that a store can spare it.
@@ -75,6 +75,29 @@ The share of events that were late, where 1% passes, and watch delay's p99. One 
 | Those larger buffers, with no referrals | 0.87%, 0.97 s | |
 
 The load generator slept for under 10% of the time in all of these, so they mostly show how its speed varied. The larger buffers were not kept.
+
+**With both changes,** three runs with encrypted values, on the disk and with a minute of history (c51ccbc1), passed this gate twice. The third had 1.13% late, and a p99 of 1.08 s.
+So the margin is small. The reader's gain by itself was not measured in a fleet.
+
+## What stands in the way of more machines
+
+Steady figures on the quiet machine, with the old load generator. Files were in memory, with 20 s of history. One run each, but six at 250,000 with real values and three with encrypted.
+
+| Machines, values | The replicas' cores, of 24 | Read p99, ms | Write p99, ms | The applier: busy by the clock; on a processor | Gates that failed |
+|---|---|---|---|---|---|
+| 250,000, real | 13.3 to 13.8 | 18 to 20 | 43 to 45 | 42% | Watch delay after the return, in five of six |
+| 340,000, real | 16.8 | 30 | 65 | 57%; 46% | Watch delay after the return. The read p99 was then 50 |
+| 420,000, real | 19.7 | 78 | 967 | 74%, and 85 to 98% in a wave; 52% | Steady reads and writes |
+| 250,000, encrypted | 11.8 | 14 to 15 | 34 to 38 | | Watch delay after the return, in two of three |
+| 340,000, encrypted | 14.1 | 25 | 53 | 45%; 38% | Watch delay after the return |
+
+- **One stream.** Framing, TLS and the socket allow about 770 MB/s on one goroutine, and the generator's loop an estimated 600 to 700. This gate needs 570 at 340,000 machines, and 840 at 500,000.
+- **The applier, from about 400,000.** A write takes 7 µs of its processor, and 9 to 10 by the clock. A wave at 420,000 brings 92,000 writes a second. What it waits for was not traced.
+  Its largest parts are the overlay's tree (a fifth, with its prefetching) and drafts that it makes again (a seventh, for 3 to 8% of the writes). Neither was changed.
+- **Processors.** With real values, drafts take 14 to 15 µs for each write on each replica, which is 5.75 cores at 420,000. Over half is finding and reading two records.
+  A cache of the heartbeats' records and bases would save an estimated 9% of all cores, for 180 MB on each replica. That would not reach 500,000, and was not built.
+- **Beside many keys.** One run had 7.2 million keys in 7.2 GB, five replicas in memory, and other work on half of the machine. At 250,000 its write p99 was 98 ms, and 104 after the return. Only watch delay failed, at 1.44 s.
+  Applying and previous values cost about what they do with a million keys. So the earlier 1.5 s beside 20 million probably came from that run's disk and host. The full size was not run again.
 
 ## Wrong guesses
 
