@@ -40,6 +40,9 @@ func (w *Workload) startRoamers() {
 	for i, roamer := range w.load.Roamers {
 		r := newReplica(history.FirstRoamer+i, roamer, w.load)
 		r.credentialed = roamer.LogsIn
+		if r.login != nil && !r.credentialed {
+			r.logIn() // a write that has no token and meets a fault stays unknown, since its repeat is refused
+		}
 		employ(&w.clients, func(random *rand.Rand) { w.sendRequests(r, random) })
 		employ(&w.watchers, func(random *rand.Rand) { w.keepWatching(r, random) })
 		employ(&w.clients, func(random *rand.Rand) { w.holdLeases(leaseHolders+i, []*replica{r}, random) })
