@@ -11,7 +11,7 @@ Only the swap had a verdict at 250,000 machines. A run needs 32 cores that do no
 3. Does room for repeated keep-alives end the storm after an overload or a power cut?
 4. Do memory, the file and the latencies stay level through half an hour of swaps? And is half of the direct fleet held through the two faults that the whole is not?
 
-The machines were virtual, with 24 cores for the replicas and 8 for the load. Their hosts kept 0.5 to 4.8 cores waiting, and the first had newer processors than the rest.
+The machines were virtual, with 24 cores for the replicas and 8 for the load. Their hosts kept up to 5.2 cores waiting, and the first had newer processors than the rest.
 Their disks had 24 GB free, so **the Kubernetes fleet had real values,** and the others encrypted ones. Each cell is one run with seed 1, unless it says otherwise.
 **No run had a wrong answer, or lost a lease.**
 
@@ -30,6 +30,8 @@ Their disks had 24 GB free, so **the Kubernetes fleet had real values,** and the
 
 Release 5 does not hold either fleet, so those two runs failed their steady gates, before the upgrade began. Both ended at version 6.
 The direct fleet's other rolling restart was its machine's first run. It was 5 s late from the start, and 162,513 requests failed.
+
+**At 125,000 machines the direct fleet was held through both,** on c51ccbc1. The longest read was 447 ms in the dark zone, with 5.2 cores kept waiting, and 148 ms in the rolling restart. The generator thinned both crowds.
 
 ### What stands in the direct fleet's way
 
