@@ -27,6 +27,9 @@ auto-compaction-retention: 5m
 # client-transport-security:
 #   cert-file: /etc/swapline/server.pem
 #   key-file: /etc/swapline/server.key
+#   # To let in only clients with a certificate, and name them by it:
+#   trusted-ca-file: /etc/swapline/client-ca.pem
+#   client-cert-auth: true
 # peer-transport-security:
 #   cert-file: /etc/swapline/peer.pem
 #   key-file: /etc/swapline/peer.key
