@@ -102,10 +102,19 @@ func (s lockService) requireCut(ctx context.Context, name []byte) error {
 	if _, err := s.confirmCaller(ctx, contenders(name, pb.RangeRequest_NONE).Key); err != nil {
 		return err
 	}
-	if s.replica.Migration().Active() {
+	if s.stillMigrating(ctx) {
 		return errContendBeforeCut
 	}
 	return nil
+}
+
+// stillMigrating is for a refusal that clients take as final. A peer may have answered this replica's
+// last read, so during a migration it first waits for its own state to get as far.
+func (s *server) stillMigrating(ctx context.Context) bool {
+	if s.replica.Migration().Active() {
+		s.reads.Reaches(ctx, s.reads.Index(), contenderWriteTimeout)
+	}
+	return s.replica.Migration().Active()
 }
 
 // A contender is one call's place in a queue. Calls with one lease share their key.

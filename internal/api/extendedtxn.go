@@ -22,7 +22,7 @@ var (
 // extendedTxn serves [admin.ExtendedTxn], on which `swapline revert` is built.
 func (s adminService) extendedTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	commit := func(ctx context.Context, c state.Credential, _ proto.Message) (proto.Message, error) {
-		if s.replica.Migration().Active() {
+		if s.stillMigrating(ctx) {
 			return nil, errExtendedTxnBeforeCut
 		}
 		if s.replica.Version() < state.ExtendedTxnsSince {

@@ -3,8 +3,11 @@
 package migrationtest
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -14,6 +17,8 @@ import (
 	"github.com/swapline/swapline/internal/api/v3electionpb"
 	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/trouble"
 )
 
 // Promises: move-2, lock-1.
@@ -51,4 +56,33 @@ func TestLockAndCampaignAreRefusedUntilTheCut(t *testing.T) {
 			m.check(err)
 		}
 	}
+}
+
+// A peer answers the read by which the follower would learn of the cut.
+func TestAFollowerThatHasYetToApplyTheCutRefusesNoLock(t *testing.T) {
+	m, troubles := newMove(t, cluster.Options{Size: 1}), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	m.ours = clustertest.Start(t, cluster.Options{
+		Size: 3, Command: []string{clustertest.Binary(t, "-tags=troubles"), "serve"},
+		Flags:   []string{from(m.etcd.Endpoints()...)},
+		NodeEnv: func(index int) []string { return []string{"TROUBLES=" + troubles[index]} },
+	})
+	followers, err := m.ours.Followers(m.ctx)
+	m.check(err)
+	late := followers[0]
+	hang := filepath.Join(troubles[late.Index], string(trouble.HungApplier))
+	m.check(os.WriteFile(hang, nil, 0o600))
+	m.cut("--ignore-clients")
+
+	locked := make(chan error, 1)
+	go func() {
+		_, err := v3lockpb.NewLockClient(late.Conn()).Lock(m.ctx, &v3lockpb.LockRequest{Name: []byte("l")})
+		locked <- err
+	}()
+	select {
+	case err := <-locked:
+		t.Fatalf("before it had applied the cut, the follower gave %v", err)
+	case <-time.After(500 * time.Millisecond):
+	}
+	m.check(os.Remove(hang))
+	m.check(<-locked)
 }
