@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The first release kept no record of the files that it took, so two of its disks that agree may be one and its copy.
@@ -144,6 +145,27 @@ func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.
 			}
 		})
 	}
+}
+
+// The voters that decide have heard no other build, so they do not know that an upgrade is under way.
+func TestReplicaThatDiffersKeepsItsDiskWhileTheOnlyOldVoterIsDown(t *testing.T) {
+	m := startReleased(t, 3, auditOften)
+	old, upgraded := m.Node(0), m.Voters()[1:]
+	m.put(old, "key", "right")
+	reader := m.addReader()
+	m.roll(m.current, append(upgraded, reader)...)
+	old.Kill()
+	m.tamper(reader, "key", "wrong")
+	m.run(reader)
+	m.awaitLatestLog(reader, "differs from this one's")
+
+	var fault error
+	quarantined := func() error { return hasLine(reader.LatestLog(), "cannot be trusted") }
+	if cluster.Poll(m.within(patience), quarantined) == nil {
+		fault = errors.New("it has quarantined its disk during an upgrade")
+	}
+	knownbug.Fails(t, fault)
+	m.expect("key", "right", upgraded...)
 }
 
 // disputedOrReplaced is disputed for a read replica that has the build of most voters. If those
