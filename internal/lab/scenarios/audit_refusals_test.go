@@ -31,7 +31,7 @@ func endOf[Request, Reply any](stream interface {
 
 func TestWatchesAndKeepAlivesAreToldOfADispute(t *testing.T) {
 	const lease = 1
-	s := start(t, 2, auditOften, keepsWatches)
+	s := start(t, 2, auditOften)
 	right, wrong := s.Node(0), s.Node(1)
 	s.put(right, "key", "right")
 	s.grant(right, lease, 600)

@@ -14,7 +14,7 @@ import (
 func TestEventsAreBorrowedBetweenBuilds(t *testing.T) {
 	for _, lenders := range []string{"old", "new"} {
 		t.Run(lenders, func(t *testing.T) {
-			m := startReleased(t, 3, append([]string{keepsWatches}, shortLog...)...)
+			m := startReleased(t, 3, shortLog...)
 			f := fetching{m.stage, m.Node(1), m.Node(0)}
 			if lenders == "old" {
 				m.roll(m.current, f.behind)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
@@ -80,7 +82,9 @@ func TestRevertedFirstVoterAsksBeforeItServes(t *testing.T) {
 // Promises: disk-15.
 func TestFirstVoterThatWasRemovedAndThenRevertedStaysOut(t *testing.T) {
 	s, first, disk := grownStore(t)
-	s.dropMember(s.Node(1), first)
+	s.awaitApplied(s.Nodes()...) // so the new leader has heard from both others
+	_, err := pb.NewClusterClient(s.Node(1).Conn()).MemberRemove(s.within(patience), &pb.MemberRemoveRequest{ID: s.whole(first)})
+	s.must(err)
 	s.awaitRefusal(first, "has been removed")
 	s.must(disk.RollBack())
 	s.must(first.StartWith([]string{joinOnly, s.everyVoter()}, nil))

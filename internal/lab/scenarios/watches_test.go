@@ -19,10 +19,6 @@ func (s *stage) watch(n *node, create *pb.WatchCreateRequest) pb.Watch_WatchClie
 	return stream
 }
 
-// keepsWatches is for a story whose set-up leaves an open watch without a leader. A replica
-// sends its watches away after a second and two election timeouts, which is 3 s by default.
-const keepsWatches = "--election-timeout=5000"
-
 // revisionsUpTo reads events up to a revision, or until the watch ends as compacted.
 func (s *stage) revisionsUpTo(stream pb.Watch_WatchClient, last int64) (revisions []int64, compacted int64) {
 	s.t.Helper()
@@ -46,7 +42,7 @@ func span(first, last int64) (revisions []int64) {
 
 // Promises: watch-1.
 func TestWatchesContinueAcrossAnInstall(t *testing.T) {
-	s := start(t, 3, append([]string{keepsWatches}, shortLog...)...)
+	s := start(t, 3, shortLog...)
 	leader, followers := s.roles()
 	behind := followers[0]
 	first := s.put(leader, "first", "")

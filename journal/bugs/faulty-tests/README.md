@@ -8,7 +8,7 @@
 |---|---|---|
 | [freezes-were-never-judged](freezes-were-never-judged.md) | No test judged a freeze, and other fault tests checked less than they claimed | fixed |
 | [margins-of-tests-on-processes](margins-of-tests-on-processes.md) | Tests on real processes failed by chance, for ten faults of the product and several of their own | fixed |
-| [found-by-dithering](found-by-dithering.md) | Tests on processes failed once in hundreds of runs, for three faults of the product and a few kinds of false premise | fixed |
+| [found-by-dithering](found-by-dithering.md) | Tests on processes failed once in hundreds of runs, for five faults of the product and a few kinds of false premise | fixed |
 | [python-test-mixes-its-lines](python-test-mixes-its-lines.md) | The Python test of lost rights failed now and then | fixed |
 | [recorder-takes-its-certificate-for-no-credential](recorder-takes-its-certificate-for-no-credential.md) | The recorder reported answers without a credential on a sound cluster | fixed |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Three tests that failed now and then | fixed |
