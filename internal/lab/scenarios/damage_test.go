@@ -49,8 +49,9 @@ func (s *stage) loseWrite(n *node) {
 	s.must(err)
 	blockWith := func(value string) (block []byte, offset int) {
 		s.put(n, "saved", value)
-		s.awaitApplied(n)                                                                                   // a follower's reply can pass its applier
-		_, err := pb.NewMaintenanceClient(n.Conn()).Defragment(s.within(patience), &pb.DefragmentRequest{}) // which flushes, and leaves one copy
+		s.awaitApplied(n) // a follower's reply can pass its applier
+		// This flushes, and leaves one copy.
+		_, err := pb.NewMaintenanceClient(n.Conn()).Defragment(s.within(patience), &pb.DefragmentRequest{})
 		file, readErr := os.ReadFile(path)
 		s.must(errors.Join(err, readErr))
 		offset = bytes.Index(file, []byte(value)) &^ 4095

@@ -47,6 +47,7 @@ func TestNobodyServesOnceEveryDataVolumeIsRevertedInAReboot(t *testing.T) {
 	disks := s.stopAndSave(s.Nodes()...)
 	s.run(s.Nodes()...)
 	s.put(s.Node(0), "saved", "after them")
+	s.awaitApplied(s.Nodes()...) // a voter that took no part in that write would have nothing to lose
 	s.awaitCounters(s.Nodes()...)
 	for _, n := range s.Nodes() {
 		s.must(n.Terminate(s.within(patience)))

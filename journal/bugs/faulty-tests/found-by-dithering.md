@@ -34,6 +34,7 @@ My first sleep in the applier was drawn for each entry. That made a slow applier
 | A replica that has answered a read has the value | A peer answers for one that lags, or has no file yet. The tests then stopped it, cut it off or changed its file | `expectApplied`, in 12 places. `tamper` always waits |
 | A follower has applied a write that it has acknowledged | The leader's reply can pass its applier | The test of a lost write waits |
 | A voter that answers has heard from the leader | The same. The leader then refused a removal as unsafe | `start` waits until all have applied the leader's first entries. So does a test that removes a member through a new leader |
+| Every voter has taken part in a write | One may still be starting, and a rollback then takes nothing from it | The test of rolled-back volumes waits |
 | A paused process is stopped | The kernel hands SIGSTOP to one thread, and the others run until that one gets a processor. On busy cores a paused replica answered in 15 of 20 runs of 50 pauses | `Pause` waits for every thread |
 | The leader's disk has an acknowledged write | Two followers are a majority | That test stops a follower first |
 | A mirror that has answered a write follows etcd | The answer can come while a gap is still being copied, and a cut is refused then | A read follows the write |
