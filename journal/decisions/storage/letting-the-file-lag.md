@@ -66,6 +66,34 @@ Four logs, four flushers and a staging, as goroutines with the real code for pie
 **The first form had no rests, and failed.** Its claim also rose from the first byte. In three runs of each fleet, none was held: syncs took 25 to 60 ms in the slow spells, and the backlog stayed under 110 MB in the Kubernetes fleet.
 Write p99 after the return was 1.6 s, 2.6 s and, with no long spell, 152 ms. With large objects it was 2.9 to 3.7 s. Doubling the least rate of staging, in one run of each, did not help.
 
+**With rests** (c51ccbc1), through a swap. Two figures are the steady one and the one from the return on. No answer was wrong, and no run was held.
+
+| Fleet | Slow spells | Write p99, ms | Catch-up, s | What failed |
+|---|---|---|---|---|
+| Kubernetes, 250,000 | Most of the run; the host took processors too | 385; 639 | 33.3 | Both, and read p99 at 57 ms |
+| | Steady, and in the replay | 104; 92 | 8.7 | Only watch delay, at 1.08 s |
+| | Two in the transfer | 40; 352 | 18.7 | Write p99, in the seconds in which a spell began |
+| Large objects, 100,000 | From the start | 1,470; 516 | 11.3 | Writes, reads and watches |
+| | From the start | 1,440; 401 | 5.3 | Writes and watches |
+
+Inside a spell, syncs now took 7 to 11 ms and commits 25 to 40, while the backlog grew to 1.2 GB. What was left came at the edges:
+
+- **A file has to earn leeway before it may lag,** which takes 5 s after a start or a swap. Large objects' syncs took 54 ms until then.
+- **A spell begins at once,** and probably meets pieces that have grown to 2 MiB.
+- **The [gate for floods](../load/a-load-is-no-flood.md) prolongs a spike.** Each time that writes had waited 200 ms for the window, it then delayed 17,000 to 45,000 more. Nothing was changed for that.
+
+**A try at the first two was not kept.** It let any flush of over 8 MB begin a lag, and held a sender that claims nothing to 512 KiB. The host took so many processors that its runs show no gain:
+
+| Fleet | Seconds that processors waited for the host | Write p99, ms | Catch-up, s | Held |
+|---|---|---|---|---|
+| Kubernetes, 250,000 | 1,609 | 246; 5,110 | 96 | No |
+| | 546 | 508; 2,750 | 35 | No |
+| | 31 | 68; 705 | 27 | No: only write p99 |
+| Kubernetes, 200,000 | 33 | 86; 74 | 5.7 | Yes |
+| Large objects, 100,000 | 149 | 754; 3,800 | Not in 100 s | No |
+
+In the five runs before these, that wait was 1 to 21 s. These runs had no counters, so the last one's cause is not known. By arithmetic, a spell of over 30 s outlasts the limit with large objects, and only writing a value once would help then.
+
 **The price** is paid only after a spell. A restart then has up to 4 GiB more log to replay, and the disk holds that log and as much more file.
 And the kernel writes out pages that have been dirty for 30 s, all at once, unless `vm.dirty_expire_centisecs` is raised. That ends a longer lag with a burst. These machines have 600 s, so it was not measured.
 

@@ -1,6 +1,6 @@
 # Sharing a disk among five logs, five flushers and a swap
 
-**Status:** current.
+**Status:** current. [A later entry](letting-the-file-lag.md) finds that the slow mode is not for new blocks alone, and has the flusher give way.
 
 ## The problem
 

@@ -40,7 +40,7 @@ The rise to 98-164 ms was not reproduced, since that generator is not at hand. A
 | Frames that are tried for compression in vain | One in sixteen |
 | The log's writer, with its syncs | 0.1 cores of a replica's 2.8 |
 
-A command that names its key once would save 4% of a replica's bytes, and more with Kubernetes' longer keys. [A rewrite](../writes/differences.md) has that form already, but only for values that change little.
+A command that names its key once would save 4% of a replica's bytes, and more with Kubernetes' longer keys. [Packing those frames](letting-the-file-lag.md#packing-the-keys-around-encrypted-values) now saves that.
 
 The 2.2 cores that five replicas spent in the file system were not the log's. By one follower's profile, 1.3 read previous values for watchers, and 0.55 wrote the file.
 Writing a megabyte took 1.8 ms into pages that the virtual machine had not used lately, and 0.2 to 0.4 ms otherwise.

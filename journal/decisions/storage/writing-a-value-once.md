@@ -1,6 +1,6 @@
 # Writing a large value once
 
-**Status:** current. Nothing was built, and the gain is real.
+**Status:** current. Nothing was built, and the gain is real. [Letting the file lag](letting-the-file-lag.md) does without the second copy for the length of a slow spell.
 
 ## The problem
 
