@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -17,6 +20,11 @@ import (
 )
 
 const drainPoll = 100 * time.Millisecond
+
+// A full replica closes a connection before it knows whose it is, so it can neither spare an operator's nor say why.
+const fullReplicaAdvice = `the replica closed the connection, as it does at its limit on connections. ` +
+	`If its log says "too many connections", raise its open-file limit with ` +
+	`"prlimit --pid PID --nofile=LIMIT", and try again`
 
 type drainCommand struct {
 	Endpoint string `arg:"" help:"The client URL of the replica to drain."`
@@ -73,6 +81,9 @@ func (c *drainCommand) state(ctx context.Context, pages *http.Client) (state api
 		return state, err
 	}
 	response, err := pages.Do(request)
+	if hungUp(err) {
+		return state, fmt.Errorf("%w: %s", err, fullReplicaAdvice)
+	}
 	if err != nil {
 		return state, err
 	}
@@ -82,4 +93,15 @@ func (c *drainCommand) state(ctx context.Context, pages *http.Client) (state api
 	}
 	err = json.NewDecoder(response.Body).Decode(&state)
 	return state, err
+}
+
+// hungUp reports whether a connection was accepted, and then closed with no answer. The error depends on how far
+// the request had got. If it had not been sent, net/http has one of its own, which it does not export.
+func hungUp(err error) bool {
+	for _, sign := range []error{io.EOF, net.ErrClosed, syscall.ECONNRESET, syscall.EPIPE} {
+		if errors.Is(err, sign) {
+			return true
+		}
+	}
+	return err != nil && strings.Contains(err.Error(), "server closed idle connection")
 }

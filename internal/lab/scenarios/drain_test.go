@@ -5,6 +5,8 @@ package scenarios
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os/exec"
 	"strconv"
@@ -16,6 +18,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/net/http2"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/resolver"
@@ -146,6 +150,35 @@ func TestDrainChangesNothingWhileAMajorityNeedsTheVoter(t *testing.T) {
 		if output, err := s.drain(leader, "--over=0s", "--user=root:"+rootPassword); err != nil {
 			t.Fatalf("drain ended with %v: %s", err, output)
 		}
+	}
+}
+
+func TestDrainSaysHowToGetPastTheLimitOnConnections(t *testing.T) {
+	const fewFiles, clients = 400, 250 // half of the files are for connections
+	s := start(t, 3)
+	_, followers := s.roles()
+	full := followers[0]
+	for range clients {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(full.ClientURL, "http://"))
+		s.must(err)
+		defer conn.Close()
+		s.must(conn.SetDeadline(time.Now().Add(patience)))
+		_, err = io.WriteString(conn, http2.ClientPreface)
+		s.must(err)
+		frames := http2.NewFramer(conn, conn)
+		s.must(frames.WriteSettings())
+		_, err = frames.ReadFrame() // so the replica has counted it
+		s.must(err)
+	}
+	var files unix.Rlimit
+	s.must(unix.Prlimit(full.PID(), unix.RLIMIT_NOFILE, nil, &files))
+	s.must(unix.Prlimit(full.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: fewFiles, Max: files.Max}, nil))
+	if output, err := s.drain(full, "--over=0s"); err == nil || !strings.Contains(output, "prlimit") {
+		t.Fatalf("at the limit, drain ended with %v: %s", err, output)
+	}
+	s.must(unix.Prlimit(full.PID(), unix.RLIMIT_NOFILE, &files, nil))
+	if output, err := s.drain(full, "--over=0s"); err != nil {
+		t.Fatalf("with the limit raised, drain ended with %v: %s", err, output)
 	}
 }
 
