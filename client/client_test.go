@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -460,16 +461,21 @@ func TestARegistrationRenewsWithItsTokenAndEndsOnceThatIsRefused(t *testing.T) {
 	f.check(err)
 	granted := held.HeldUntil()
 	f.check(cluster.Poll(f.ctx, func() error {
-		if !held.HeldUntil().After(granted) {
+		if held.Err() == nil && !held.HeldUntil().After(granted) {
 			return errors.New("it has not been renewed")
 		}
 		return nil
 	}))
+	if held.Err() != nil {
+		t.Fatalf("it ended while its token was good: %v", held.Err())
+	}
 	_, err = c.UserChangePassword(f.ctx, "root", "other") // which ends the token
 	f.check(err)
 	select {
 	case <-held.Done():
 	case <-f.ctx.Done():
+		f.check(pprof.Lookup("goroutine").WriteTo(t.Output(), 1))
+		t.Fatal("it has not ended: the stacks above show where it waits")
 	}
 	if !errors.Is(held.Err(), client.ErrLeaseLost) {
 		t.Errorf("it ended with %v", held.Err())
