@@ -1,6 +1,6 @@
 # A replica rejoins a false history, and answers before its quarantined disk is compared
 
-**Status:** open, with no test of its own.
+**Status:** open. The stories in `internal/lab/sim/quarantine_test.go` show it in every run, for a voter and for a read replica.
 
 **Found by** the simulator's `revert-first-voter`, in one of about 1,400 fresh seeds. `.ci/simulate 920700 -repeat 16` showed it twice more.
 
