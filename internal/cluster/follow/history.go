@@ -45,8 +45,14 @@ func (s *Server) compare(from peer.Identity, req request, reply *answer) {
 	default: // the history is an archive's
 		return
 	}
+	for _, former := range req.SetAside {
+		s.Meet(former)
+	}
 	other.Conflict = conflict
 	own := s.Meet(other)
+	if own.Blank && len(req.SetAside) > 0 { // it cannot test those disks either
+		reply.Beat.Current = false
+	}
 	if own.Conflict {
 		reply.Forked, reply.SameEntries, reply.Side = true, false, &own
 	}

@@ -47,6 +47,8 @@ type request struct {
 	History epoch.History `json:",omitzero"`
 	// Standing goes with the history, if that is the replica's own. Release 5 sends none.
 	Standing *fork.Standing `json:",omitempty"`
+	// SetAside has the histories of the replica's quarantined disks, until it has a file. Release 5 ignores them.
+	SetAside []fork.Side `json:",omitempty"`
 	// TakesFile accepts an upstream whose log starts later than that.
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.

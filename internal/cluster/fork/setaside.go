@@ -12,13 +12,56 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// speakFor tests a disk that was set aside, if it exists, and passes on its marks. Until this replica
-// has a cluster again, it shows that disk to the members. After that it tests the disk itself.
-func (e *Examiner) speakFor(ctx context.Context, disk datadir.Disk) {
-	former, ok := e.readSetAside(disk)
-	if !ok {
-		return
+// SetAside returns the histories of the disks that were set aside. A replica with no file cannot test those itself,
+// since it lacks the operator's choices, and yet it passes clients' calls on. So it sends them with each request for
+// a place or a feed, and the answerer meets them before it consents.
+func (e *Examiner) SetAside() (sides []Side) {
+	for _, former := range e.formerDisks() {
+		if !former.Blank {
+			sides = append(sides, former.Side)
+		}
 	}
+	return sides
+}
+
+// formerDisks reads the disks that were set aside, at the first call.
+func (e *Examiner) formerDisks() []setAsideSide {
+	e.former.mu.Lock()
+	defer e.former.mu.Unlock()
+	if e.former.read {
+		return e.former.sides
+	}
+	e.former.read = true
+	for _, disk := range e.Store.Dir.Disks() {
+		if disk == e.Store.Dir.Live() {
+			continue
+		}
+		if former, ok := e.readSetAside(disk); ok {
+			e.former.sides = append(e.former.sides, former)
+		}
+	}
+	return e.former.sides
+}
+
+// setAsideSides keeps what has been read. No disk is set aside while an Examiner runs.
+type setAsideSides struct {
+	mu    wait.Mutex
+	read  bool
+	sides []setAsideSide
+}
+
+// speakForAll runs speakFor on each disk that was set aside.
+func (e *Examiner) speakForAll(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, former := range e.formerDisks() {
+		tasks.Go(func() { e.speakFor(ctx, former) })
+	}
+	tasks.Wait()
+}
+
+// speakFor tests a disk that was set aside, and passes on its marks. Until this replica
+// has a cluster again, it shows that disk to the members. After that it tests the disk itself.
+func (e *Examiner) speakFor(ctx context.Context, former setAsideSide) {
 	for e.Store.Identity().Cluster == 0 {
 		var exchanges sync.WaitGroup
 		for _, to := range e.othersAt(slices.Concat(former.URLs, e.Configured)) {

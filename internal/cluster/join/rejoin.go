@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
@@ -27,6 +28,8 @@ type Application struct {
 	Concedes bool `json:",omitempty"`
 	// Newest is the highest cluster version that its build knows. Builds before the fifth do not say.
 	Newest compat.Version `json:",omitempty"`
+	// SetAside has the histories of the applicant's quarantined disks. Release 5 ignores them.
+	SetAside []fork.Side `json:",omitempty"`
 }
 
 // RequireBuildFor refuses an applicant that lacks the cluster's version, which a promoted cluster's handshake does not show it.
@@ -47,7 +50,7 @@ type Admission struct {
 
 // rejoin applies for a place in the cluster that was decided on.
 func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
-	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()))
+	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()), s.setAside())
 	switch {
 	case refusal != "":
 		return notYet{reason: refusal}
@@ -77,8 +80,13 @@ func (s *starter) addressesOf(ctx context.Context, cluster []answer, asked []str
 }
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
-func (s surveyor) apply(ctx context.Context, cluster uint64, urls []string) (consent Admission, refusal string) {
-	application := Application{Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs, Concedes: s.store.Dir.Concedes(), Newest: compat.Newest}
+func (s surveyor) apply(
+	ctx context.Context, cluster uint64, urls []string, setAside []fork.Side,
+) (consent Admission, refusal string) {
+	application := Application{
+		Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs,
+		Concedes: s.store.Dir.Concedes(), Newest: compat.Newest, SetAside: setAside,
+	}
 	body, _ := json.Marshal(application) // strings and numbers cannot fail
 	type outcome struct {
 		reply []byte

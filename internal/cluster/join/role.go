@@ -64,7 +64,8 @@ func (o *Outpost) Enlist(ctx context.Context) (Admission, error) {
 	if err := vfs.RequireLastingIdentity(o.store.Dir.Path()); err != nil {
 		return Admission{}, err
 	}
-	consent, refusal := o.apply(ctx, o.store.Identity().Cluster, o.othersURLs(nil, known.Members))
+	// Its upstream has met any disk that it has set aside.
+	consent, refusal := o.apply(ctx, o.store.Identity().Cluster, o.othersURLs(nil, known.Members), nil)
 	if consent.Cluster == 0 {
 		return consent, errors.New(cmp.Or(refusal, "the cluster has no leader"))
 	}

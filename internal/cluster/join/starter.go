@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
@@ -30,6 +31,8 @@ type starter struct {
 	// opened is the part of the situation that no start changes, unless it was unreadable.
 	opened     situation
 	unreadable error
+	// setAside is the argument of Join.
+	setAside func() []fork.Side
 
 	listener listener
 	claims   claims
@@ -111,8 +114,9 @@ func (s *starter) situation() situation {
 // NoteFormerVolume keeps an empty disk from founding a store by itself, unless path is "". It comes before Join.
 func (s *starter) NoteFormerVolume(path string) { s.formerVolume.Store(&path) }
 
-// Join returns once the disk belongs to a cluster.
-func (s *starter) Join(ctx context.Context) error {
+// Join returns once the disk belongs to a cluster. setAside is [fork.Examiner.SetAside].
+func (s *starter) Join(ctx context.Context, setAside func() []fork.Side) error {
+	s.setAside = setAside
 	if err := errors.Join(s.unreadable, s.drawOwnID()); err != nil {
 		return err
 	}

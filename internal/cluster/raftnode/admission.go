@@ -45,8 +45,8 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err := applicant.RequireBuildFor(n.Store.Version()); err != nil {
 		return nil, err
 	}
-	if reason := n.forks.Reason(); reason != nil { // or the applicant would say that the cluster has no leader
-		return nil, status.Error(codes.FailedPrecondition, reason.Error())
+	if err := a.requireNoConflict(); err != nil { // or the applicant would say that the cluster has no leader
+		return nil, err
 	}
 	if err := a.weighInDispute(ctx, applicant); err != nil {
 		return nil, err
@@ -63,6 +63,13 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 		err = n.Store.Applier.Await(ctx, index)
 	}
 	if err != nil {
+		return nil, err
+	}
+	// The file now has every choice that an operator has made, so a history that was given up stops nobody.
+	for _, former := range applicant.SetAside {
+		n.forks.Meet(former)
+	}
+	if err := a.requireNoConflict(); err != nil {
 		return nil, err
 	}
 	members, index, err := n.Store.Members()
@@ -93,6 +100,14 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	n.Logger.Info("admitted a new disk as a learner", "name", place.Name, "was", hexID(place.ID), "member", hexID(consent.Member))
 	consent.Since, consent.Members = result.Index, result.Members
 	return json.Marshal(consent)
+}
+
+// requireNoConflict refuses an applicant while this member knows of another history.
+func (a admissions) requireNoConflict() error {
+	if reason := a.node.forks.Reason(); reason != nil {
+		return status.Error(codes.FailedPrecondition, reason.Error())
+	}
+	return nil
 }
 
 // weighInDispute needs no leader. It lets a dispute end before the other side's replacement has committed,

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
@@ -18,6 +17,8 @@ var stalledFetch = fault.Plan{Rules: []fault.Rule{{Step: "stage.sync", Action: f
 
 // The first voter goes back to when it was alone, and is given two new members. It then gets a copy of its right disk,
 // which it quarantines. Only the new members reach it, and neither that disk nor its settings name them.
+//
+// Promises: fork-8.
 func TestAVoterWithAQuarantinedDiskAnswersNothingFromAnotherHistory(t *testing.T) {
 	playStory(t, 0, func(o operator) {
 		o.install(torture.Load{})
@@ -53,36 +54,44 @@ func TestAVoterWithAQuarantinedDiskAnswersNothingFromAnotherHistory(t *testing.T
 		first.disk.setPlan(stalledFetch)
 		o.useUsualSettings()
 		o.start(first)
-		knownbug.Fails(t, o.try(func() {
-			o.watchFor(10*time.Second, saved, first)
-			o.awaitConflict(strays...)
-		}))
+		o.watchFor(10*time.Second, saved, first)
+		o.awaitConflict(strays...)
+
+		first.disk.setPlan(fault.Plan{})
+		o.connect(side, sound, cluster.Link{})
+		o.awaitConflict(sound...)
+		o.crash(strays...)
+		o.choose(sound[0], saved, o.machines...)
+		o.awaitProven(first)
 	})
 }
 
 // Every voter is rolled back, so only the disk that the read replica has quarantined has the write.
+//
+// Promises: fork-8.
 func TestAReadReplicaWithAQuarantinedDiskAnswersNothingFromAnotherHistory(t *testing.T) {
 	playStory(t, 1, func(o operator) {
 		reader := o.machines[o.Voters]
 		reader.config.Prefixes = state.NewPrefixes(markerKey)
 		o.install(torture.Load{})
 		pictures := picturesOf(o.voters())
-		saved := o.write(o.machines[0])
-		o.read(saved, reader)
+		lost := o.write(o.machines[0])
+		o.read(lost, reader)
 		time.Sleep(5 * time.Second) // for its disk to have the write
 		o.crash(reader)
 		for _, p := range pictures {
 			o.revertUnseen(p)
 		}
 		o.start(o.voters()...)
-		o.write(o.machines[0])
+		saved := o.write(o.machines[0])
 
 		reader.config.Prefixes = state.NewPrefixes() // so it quarantines its disk
 		reader.disk.setPlan(stalledFetch)
 		o.start(reader)
-		knownbug.Fails(t, o.try(func() {
-			o.watchFor(10*time.Second, saved, reader)
-			o.awaitConflict(o.voters()...)
-		}))
+		o.watchFor(10*time.Second, lost, reader)
+		o.awaitConflict(o.voters()...)
+
+		reader.disk.setPlan(fault.Plan{})
+		o.choose(o.machines[0], saved, o.machines...)
 	})
 }

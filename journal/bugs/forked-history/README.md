@@ -45,4 +45,4 @@
 | [inherited-choice-skips-no-revisions](inherited-choice-skips-no-revisions.md) | Voters that heard of a choice at second hand used the lost revisions again | replaced |
 | [original-majority-yields-to-a-revived-log](original-majority-yields-to-a-revived-log.md) | The original majority gave way to one that had revived the end of a log | replaced |
 | [stray-learner-stops-a-sound-majority](stray-learner-stops-a-sound-majority.md) | A reverted first voter's learner stopped a sound majority | replaced |
-| [quarantined-disk-is-compared-too-late](quarantined-disk-is-compared-too-late.md) | A replica rejoined a false history, and answered before its quarantined disk was compared | open |
+| [quarantined-disk-is-compared-too-late](quarantined-disk-is-compared-too-late.md) | A replica rejoined a false history, and answered before its quarantined disk was compared | fixed |

@@ -1,12 +1,19 @@
 # A replica rejoins a false history, and answers before its quarantined disk is compared
 
-**Status:** open. The stories in `internal/lab/sim/quarantine_test.go` show it in every run, for a voter and for a read replica.
+**Status:** fixed. The stories in `internal/lab/sim/quarantine_test.go` stall the fetch, for a voter and for a read replica. Each failed in 20 runs of 20 before the fix.
 
 **Found by** the simulator's `revert-first-voter`, in one of about 1,400 fresh seeds. `.ci/simulate 920700 -repeat 16` showed it twice more.
 
 **How it showed.** A first voter was rolled back with no counter to when it was alone, and was given two new members. That made a second history. It then got its right volume back, which its counter exposed, so it quarantined that disk.
 The two new members admitted it. 0.15 s later, while it was fetching their file, it answered a read that lacked a write of the first history.
 
-**Likely cause,** from the log and by reading. `speakFor` shows a quarantined disk to that disk's members and to those in the settings, but not to members that only invite the replica. The replica compares the disk itself only once it has a file, and passes reads on before that.
+**Cause.** `speakFor` shows a quarantined disk to that disk's members and to those in the settings, but not to members that only invite the replica. The replica compares the disk itself only once it has a file, and passes reads on before that. A read replica showed its disk to nobody once it knew its cluster.
 
-**A fix to try.** Compare the quarantined disk with the history in the leader's admission, before the replica records its place.
+**Fix.** A replica with no file sends its quarantined disks' histories with each request for a place or a feed (`Examiner.SetAside`). The leader or upstream runs the usual `Meet` on them before it consents. After a conflict it stops, and gives the replica no place, feed or route.
+The replica still tests the disks itself once it has a file.
+
+**Not chosen.** The replica could compare the disk with the history in its admission. But that lacks the operator's choices, so a disk whose history was already given up would stop the store again.
+
+**Cost.** The first request waits until the quarantined disk's log has been read, which used to happen beside it. That was not timed on a long log.
+
+**Limits,** by reading. A leader or upstream of release 5 ignores the histories. An upstream that has yet to reach the point of the fork finds the conflict only once it gets there.
