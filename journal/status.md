@@ -1,53 +1,61 @@
 # Status
 
-As of 2027-01-10. All tests and reviews named here were model-run. Cluster version 6 and file format 4 are unreleased, and may still change.
+As of 2027-01-10. All tests and reviews named here were model-run. Cluster version 6 and file format 4 are unreleased. Their features and formats are complete.
 
 ## Machines held
 
-The target is 250,000 in each fleet under real conditions, and the goal 500,000. These are [three runs of each](measurements/fleets-at-250000.md) through a swap, with encrypted values, in turns with release 5, which held none.
+The target is 250,000 in each fleet under real conditions, through each of four faults, and the goal 500,000.
 
-| Fleet | 250,000 | Notes |
-|---|---|---|
-| Proxied | **Held in three of three** | Read p99 34 to 40 ms after the return. 325,000 missed on an earlier build |
-| Direct | **Held in three of three, with a thinned crowd** | Read p99 42 to 49 ms, against a gate of 50. The load took 7 to 9 s over a crowd that is planned for 3. Runs from which the host took 1.6 cores or more missed |
-| Kubernetes | **Not held** | Steady traffic passes. After the return, write p99 was 0.75 to 2 s and watch delay 1.3 to 2 s. In one run the replica had not caught up after 40 s |
+@HELD@
 
-No smaller Kubernetes fleet was tried on this build, so **the number is still the 144,000** that an earlier one held. With real values, only watch delay fails at 250,000.
-Encrypted values need over 550 MB/s of the shared disk, which is the likely cause of the late writes.
-
-[Where the time goes](measurements/where-the-time-goes.md) has each fleet beside its limits, before and after this work.
+[Where the time goes](measurements/where-the-time-goes.md) has each fleet beside its limits, on earlier builds. The present limits are in the entries on
+[the disk](decisions/storage/letting-the-file-lag.md), [a watcher's backlog and the applier](decisions/watches/one-large-backlog.md), and [the crowd](measurements/the-whole-crowd.md).
+Direct and proxied runs before c6255f87 kept 10 to 30 s of history and not 60, by a mistake in the benchmark. That includes the first runs of the other faults.
 
 | Target | Measured | Met |
 |---|---|---|
-| The three other faults at 250,000; anything at 500,000 | No verdict on this build | No |
-| Beside 20 million keys, 250,000 | One run of three replicas: write p99 1.5 s, with 7.5 cores stolen. Not traced | No |
-| Large objects, 100,000 | Held once with a modelled volume each. The shared disk has a slow mode of 480 MB/s, and fails | No |
-| Disk bytes for a write of 900 B: real 1,000; encrypted 2,400 | About 790; about 2,440, with the log's share estimated. 10 GB of data then takes 19 GB | Real only |
-| Catch-up of 10 GB on volumes, in 90 s | 84 s with three replicas, in a run that was cut off before its closing checks | Unproven |
-| Read p99 of 50 ms beside a backlog on 200 MB/s | 29 and 36 ms at 75,000 machines, before the probes for slow clients | Two runs |
-| A swap adds a quarter to memory | 10 to 17% in `forgotten`. 19 to 29% at the direct fleet's returning replica | No |
-| No read over 500 ms on full processors | 852 ms on one core. `crowd` and a cold start were not run | No |
-| 85 µs a request; medians beside ZooKeeper | 93 µs. Reads 2.7 against 4.5 ms, and writes 4.4 against 3.9 | Reads only |
+| Anything at 500,000 | Steady traffic passes at 340,000 (Kubernetes, in memory), 350,000 (direct) and 375,000 (proxied). Each then misses in the swap | No |
+| Direct, with its whole crowd, on 20 cores | Read p99 52 to 55 ms, where it was 115. Up to 2,142 dials time out | No |
+| Beside 20 million keys, 250,000 | Not run at full size. With 7.2 million, in memory, only watch delay failed | No |
+| Large objects, 100,000 | Write p99 0.4 to 1.5 s on the shared disk. Held once with a modelled volume each | No |
+| Disk bytes for a write of 900 B: real 1,000; encrypted 2,400 | About 790; 2,145 to 2,324 in a file of 6 GB, and an estimated 2,330 in one of 10 | Real; encrypted unproven |
+| Catch-up of 10 GB on volumes, in 90 s | 84 s on an earlier build, in a run that was cut off | Unproven |
+| Read p99 of 50 ms beside a backlog on 200 MB/s | 35 to 37 ms in three runs, at 75,000 machines | Yes |
+| A swap adds a quarter to memory | 0 to 13% in the direct fleet, and 10 to 17% in `forgotten` on an earlier build | Those two |
+| No read over 500 ms on full processors | 458 and 603 ms on one core. `crowd` and a cold start were not run | No |
+| 85 µs a request; medians beside ZooKeeper | 92 to 96 µs. Writes 4.1 to 4.3 ms against 3.9. Reads were 2.7 against 4.5 | Reads only |
 | Write p50 of 2.1 ms at a light load | 2.2 ms, or 1.5 without the mark's sync | No |
-| No failed call through our client at 250,000 | 125,000 passed a rolling restart, and failed 27% of its calls in a dark zone. The load was saturated, and a budget for retries came later | No |
+| Idle watches that resume (`direct-idle`) | Watch delay 1.5 s, and 4 watches cancelled. Not traced | No |
+| A power cut: no read over 500 ms | Kubernetes 90 ms, proxied 500, direct 1,800 | In part |
+| A stalled disk | Held, but for a read p99 of 52 ms in the direct fleet | In part |
+| Overload | 148% or more of the held rate is served, and it recovers in 0.75 to 3.5 s. A write can wait 4 s to be refused | Two fleets. The load could not overload the third |
+| Half an hour of swaps | The file stayed level. The host's disk stopped for three minutes, and later latencies were not traced | No |
+| Separate machines: 150,000 with our client | No call failed through a swap, but read p99 was 131 ms. [The links](measurements/fleets-on-separate-machines.md) carry 120,000 packets a second | No |
+| No failed call through our client at 250,000 | None in direct or proxied through a killed leader or a dark zone, one run each. Rolling restarts and Kubernetes have no run | In part |
+| Direct with our client, 400,000 | [Held in one run of two](decisions/development/a-fleet-on-our-own-client.md), with 1 client in 100 real and the rest lean copies. The other collapsed | Unproven |
 | kube-apiserver behind the proxy | No relist, and no call over 0.53 s | Yes |
-| The proxy adds 0.3 ms and 50 MB | 0.25 to 0.34 ms and 41 MB, but up to 960 MB while 100 streams lag a flood | In part |
-| A URI or JWT costs a read 5% | URI nothing. JWTs up to 6%, or 12% with grpc-go | URI only |
+| The proxy adds 0.3 ms and 50 MB | 0.33 ms and 43 MB, but 172 to 278 MB while 100 streams lag | No |
+| A URI or JWT costs a read 5% | URI nothing. A long JWT 0.4 to 5.9%, on a busy machine | URI; JWT unproven |
 
-The brief's swap of 8 GB has not been run with format 4. The regression that e75c4629 was blamed for [did not show](decisions/storage/what-the-mark-costs.md).
+The brief's swap of 8 GB has not been run with format 4.
 
 ## Losses and wrong answers
 
-None is known inside [the fault model](../docs/guarantees.md#the-fault-model), but for the leases and the untested cases in the [known issues](../docs/known-issues.md). That page has 25 bugs with a test, 5 faults of clients, and 7 cases with no test.
+No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). The [known issues](../docs/known-issues.md) have @COUNT@.
 
+@FORK@
 - **Leases that can still be lost:** of 3 s at a starved leader, at a muted endpoint or behind two that are cut off; across a change of leader when a sync takes a tenth of the TTL; while a huge revocation list holds the port; and at an etcd that pauses before a migration's cut-over.
+- **Leases lost on separate machines:** six when the links collapsed in a dark zone, for an unproven cause. And 9,605 when our client stormed replicas that were at their limit on connections. That storm is fixed, but was not run there again.
 - **With no test:** an etcd that is rolled back with its memory during a migration; two forced promotions ordered by their clocks.
 
 | Attempt to break what is new | Found |
 |---|---|
-| [Request IDs, the client and identities](reviews/breaking-request-ids-and-identities.md) | Ten faults, all fixed. One applied a write twice, and one let a name read others' keys |
-| [Differences and format 4](reviews/breaking-differences-and-format-4.md) | No loss. One false report of damage, by reading, which was then shown and fixed |
-| [The serving path](reviews/breaking-the-serving-path.md) | Four faults. Three are fixed, and one in part. Nobody else has reviewed those fixes |
+| [Request IDs, the client and identities](reviews/breaking-request-ids-and-identities.md) | Ten faults, all fixed |
+| [Differences and format 4](reviews/breaking-differences-and-format-4.md) | One false report of damage, fixed |
+| [The serving path](reviews/breaking-the-serving-path.md) | Four faults, and two more in a fix. One flood is fixed only in part |
+| [Replacements and spares](reviews/breaking-replacements.md) | Nine faults, of which one gave wrong answers. Eight are fixed, and the ninth is in the runbook |
+| [Referrals, cached rights and the lagging file](reviews/breaking-referrals-and-the-lagging-file.md) | A slow stop, fixed. One `torture` seed failed on starved cores |
+| [A newcomer with the manual](reviews/second-use.md) | One missing step. That reader had also seen some source |
 
 ### Promises that became narrower
 
@@ -63,40 +71,48 @@ By decision: write-4, reboot-3, fork-1, fork-2, fork-5, fork-7, install-3, lease
 | read-6 | A late revocation list holds the port |
 
 **access-16 is weaker in effect.** So that a fleet's steady load is not held back, a load can [earn a credit](decisions/load/a-load-is-no-flood.md). A flood of over 2,048 writes so slows others for its first seconds, which is a new known issue.
-A user that has the credit and then floods can slow others about threefold for up to five minutes.
+A user that has the credit and then floods has it cut to a quarter every 2 s, which only a model of the gate has shown.
 
 Request IDs differ from their plan in two ways. Replies are kept by slot and not by user, since a name can differ between replicas. And `resume` of a bare majority leaves earlier IDs valid.
 
+Replacement differs from its plan in two ways. Spares use calls between peers, since public ones would need root's login.
+And with no store ID, a replacement that would leave the voters under `new` a minority is refused, since the replaced ones could bootstrap a second cluster.
+
 ### Leads
 
-- **About 2% of the simulator's fresh seeds do not recover from a disaster,** on 286cadd5 too. In those that were read, the store rightly waits and the scripted operator does not act: `accept` waits for a read replica's earlier disk (7018, 731006), or a fork is met early (731185).
-  Seed 731390 exits on an `identity.json` that names version 7, probably by damage. Seed 7026 was 11 ms late once. None has a known-bug test.
-- The simulator and the crash points are too light to reach short manifests or the heap of brief records. They passed once with both forced on. `testdata` has no sample of format 4, and the new fuzz targets of differences have run only their seeds.
-- Not run on processes: pruning of the table of replies or of a real bucket, a repeat across a forced promotion, S3 over TLS, a fleet of 250,000 names, a cgroup's limit with the larger heap, and real jetcd.
-- New connections can wait for seconds on full processors, since handshakes give way to reads.
+- The simulator's seeds 5017 and 5064 did not recover, and seed 12 failed, all before the scripted operator learnt [two more steps](bugs/faulty-tests/scripted-operator-missed-two-steps.md). They were not run again. `.ci/plants` takes a seed that fails anyway for a found plant.
+- By default a kernel writes out pages that have been dirty for 30 s, which would end a long lag of the file with a burst. The test machines wait 600 s.
+- The gate for floods prolongs a spike of writes by 2 or 3 s.
+- `swapline drain` and the other commands cannot reach a replica that is at its limit on connections.
+- Our client sets no deadline for a keep-alive's answer while pings are answered. That may be why a test of `Register` hung once.
+- Replacement has not been run at a fleet's size, in `torture`, or beside a migration or a forced promotion. Its model's larger scenario was stopped unfinished.
+- The chart has run only as processes under a real API server. No spare has taken a place under it.
+- Not run on processes: pruning of the table of replies, a repeat across a forced promotion, a fleet of 250,000 names, a cgroup's limit with the larger heap, and real jetcd.
 - A conflict stops the whole store, so a false one is an outage. By reading, a mark of the rule between clusters can still follow an empty read replica into its new cluster.
-- Dead fallbacks for releases 3 and 4 remain in `region/card.go`, `follow` and `raftnode/history.go`.
+- A partial replica's certificate still has a peer's rights. [A check of prefixes would close nothing](decisions/topologies/partial-replicas.md).
 
 ### Tests that changed, or are weaker
 
-- The agent's test no longer checks that a stale report is fenced, since the agent no longer claims a key. Its test of a dark replica uses our client, and `scenarios/pings_test.go` keeps etcd's.
-  That test now waits for each client's first renewal before the pause. It had failed once, and by reading Go's client gives a first renewal only 5 s.
-- `TestHistoryGoesOldestFirstAndOnlyAsNeeded` writes random values, since a repeated one now takes no room. Neither change has had a second reader.
-- `torture/settle.go` gives abandoned leases the wait that the voters announce, which is looser than lease-3. Two migration tests follow the new refusals.
-- `TestBackupsThatStopReadingCannotGrowTheFileWithoutBound` fails often on oversubscribed cores, as it did before.
+- A default client's first hedge may take 1,750 ms, where it was 250, so that a fleet's dials are spread. Its test follows.
+- With our client, the benchmark's gate on long reads goes by the bystander while a replica is away. Half of the clients in its test of a killed leader are lean copies.
+- The load generator reads a watcher of everything on a goroutine of its own, as grpc-go does. That eases the gate on watch delay.
+- Each crash point runs with light files or with heavy ones, and not both. One test of deletions flushes first, and no longer covers keys that are not flushed.
+- [Two tests required more than is promised](bugs/faulty-tests/found-by-dithering.md), and have other assertions. One of them showed that audit-5's letter is broken, which is now a known issue.
+- The chart's test replaces two of the manifests. It lacks their strict validation, and their check of the counter's files.
+- The agent's test no longer checks that a stale report is fenced. `torture/settle.go` gives abandoned leases a wait that is looser than lease-3.
+- With no second reader: the simulator's `accept` and `revertAllVoters`, the course of the handshakes' slots, `fill` and `requireWritesSoon`. Four new unit tests on failures at peak were not seen to fail first.
 
 ## CI
 
-`.ci/run` takes about 22 minutes, where the aim is 15. Its last full run, on ef67a8d0, failed one test: a stalled relay of the benchmark released a packet early. That is fixed, with a test, and the full run was not repeated.
-The run before it failed three tests, whose causes are fixed. An earlier submission failed because a read replica's own enrolment raised its high-water mark, which was a fault of the server and is fixed.
+`.ci/run` takes about 20 minutes, where the aim is 15. Both tests that failed in the last submission showed faults of the server, which are fixed.
+[12,000 runs, most with random sleeps in the servers,](bugs/faulty-tests/found-by-dithering.md) found two more, and ten false premises of tests. Each half hour still found a new kind, so 19 passes in 20 is not shown.
+@CI@
 
 ## Next, in order
 
-1. **Kubernetes:** cut the disk's bytes in a swap with encrypted values, and search for the size that is held. And the returning replica sends one watcher's backlog at about 375 MB/s, and the gate needs about twice that. Larger outboxes and moving the stream did not help. Find out first whether the load's one reader is the limit.
-2. **Single threads.** When the host takes a few cores, the applier and a round's answers fall behind while other cores are idle. The applier also stalls in collections, which is the proxied fleet's limit at 325,000.
-3. **Direct:** a read costs 55 µs, and a reconnection 1 ms. Eight cores of load make only a third of the crowd's handshakes, and [the whole crowd](decisions/development/a-crowd-on-eight-cores.md) was not held on 20 cores.
-4. **The other faults** at 250,000, overload, a power cut and a long run. Then `swapline replace` and spares, which are not begun.
-5. **Writes:** [a large value written once](decisions/storage/writing-a-value-once.md), `many-keys`, the mark's second sync, and writes that pass a huge deletion.
-6. **The client** at full size, and in the direct fleet. `--endpoints` needs client certificates before separate machines can play the real conditions.
-7. **The Helm chart,** and a certificate for a partial replica's prefixes.
-8. **The manual** has about 51,500 words. Moving `docs/internals` into the packages gives about 38,600. No new reader has followed the rewritten pages.
+1. **The final check:** the promises against a recorded history, the old cases, and the figures of all five releases' data and of the peers.
+2. **Runs that are owed:** the 8 GB swap, `many-keys`, catch-up on volumes, `crowd`, `bench wide`, a long JWT, and our client through rolling restarts.
+3. **Kubernetes:** the start of a slow spell of the disk, the gate for floods, and one stream's rate. Large objects probably need [a value to be written once](decisions/storage/writing-a-value-once.md), which is a new format.
+4. **Direct:** the load's eight cores are seconds late in a dark zone and a rolling restart, so try it with twelve. In the crowd, reads can now gain only at the cost of dials.
+5. **A hand-over while all disks hang,** and quicker refusals under overload.
+6. **Separate machines:** power cuts and partitions with the new formats, and the tree of read replicas at 100 and 1,000 machines. Neither has been run on this build.
