@@ -41,9 +41,9 @@ The brief's swap of 8 GB has not been run with format 4.
 
 ## Losses and wrong answers
 
-No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). The [known issues](../docs/known-issues.md) have @COUNT@.
+No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). The [known issues](../docs/known-issues.md) have 27 bugs with a test, 5 faults of clients, and 13 cases with no test.
 
-@FORK@
+- **After a fork,** a replica with a quarantined disk [answered from the other history](bugs/forked-history/quarantined-disk-is-compared-too-late.md). That is fixed, but by reading not beside release 5 or a lagging upstream. Nobody else has tried to break the fix, and its cost to a rejoin is untimed.
 - **Leases that can still be lost:** of 3 s at a starved leader, at a muted endpoint or behind two that are cut off; across a change of leader when a sync takes a tenth of the TTL; while a huge revocation list holds the port; and at an etcd that pauses before a migration's cut-over.
 - **Leases lost on separate machines:** six when the links collapsed in a dark zone, for an unproven cause. And 9,605 when our client stormed replicas that were at their limit on connections. That storm is fixed, but was not run there again.
 - **With no test:** an etcd that is rolled back with its memory during a migration; two forced promotions ordered by their clocks.
