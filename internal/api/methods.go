@@ -148,7 +148,7 @@ func (s *server) methods() map[string]row {
 		// These need root by a file that has just been found current: see upkeep.Steering.
 		"Upgrade/Hold":   {byHandler, noRate, anyState, resent, logMembers, nil},
 		"Upgrade/Finish": {byHandler, noRate, anyState, resent, logMembers, nil},
-		// Anyone may ask for the status, and the other orders need root: see migrate.Router.Order.
+		// Anyone may ask for the status, and the other orders need root: see migrate.Router.MayOrder.
 		"Migration/Order": {byHandler, noRate, anyState, resent, logMembers, nil},
 	}
 }

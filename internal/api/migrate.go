@@ -21,11 +21,24 @@ func (s *server) migrationService() *grpc.ServiceDesc {
 		if err := decode(&order); err != nil {
 			return nil, err
 		}
-		report, err := s.replica.Migration().Order(ctx, s.credential(ctx), order.Value)
+		report, err := s.orderMigration(ctx, order.Value)
 		if migrate.DecodeOrder(order.Value).Verb == migrate.Cut {
 			s.observer.ordered(rpc.StreamOf(ctx), string(migrate.Cut), err)
 		}
 		return wrapperspb.Bytes(report), err
 	}
 	return &grpc.ServiceDesc{ServiceName: migrationServiceName, Methods: []grpc.MethodDesc{{MethodName: "Order", Handler: order}}}
+}
+
+// orderMigration insists on its check of the caller. That read waits while etcd's users are listed again,
+// which can outlast one round, and the command does not send its order twice.
+func (s *server) orderMigration(ctx context.Context, order []byte) ([]byte, error) {
+	migration := s.replica.Migration()
+	_, err := insist(ctx, s.replica.Verdict, func() (struct{}, error) {
+		return struct{}{}, migration.MayOrder(ctx, s.credential(ctx), order)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return migration.ServeOrder(ctx, order)
 }

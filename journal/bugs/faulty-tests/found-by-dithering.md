@@ -81,3 +81,8 @@ So **each half hour still found a new kind, and more are left.** Dithering makes
 
 One full run after most of these changes passed all 816 in 543 s, where the one before took 563.
 The step is no shorter by design. Its timed tests take about 3,300 s on eight lanes, and only sharing those would save much.
+
+## One more, in a full run
+
+`TestEverythingMovesFromEtcd37AndBack` failed once with no dithering: `swapline migrate cut` got `request timed out`. A user had just been deleted on etcd, so the users were being listed again, and the read that checks the caller gave up after its one round of 220 ms.
+etcd's clients send such a read again, but the command sends its order once. The check now insists, as a login's does. The failure was not reproduced, and has no test of its own. Other commands that need root make the same check once.
