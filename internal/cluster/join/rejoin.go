@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/epoch"
@@ -28,8 +27,8 @@ type Application struct {
 	Concedes bool `json:",omitempty"`
 	// Newest is the highest cluster version that its build knows. Builds before the fifth do not say.
 	Newest compat.Version `json:",omitempty"`
-	// SetAside has the histories of the applicant's quarantined disks. Release 5 ignores them.
-	SetAside []fork.Side `json:",omitempty"`
+	// SetAside has the histories of the applicant's quarantined disks, as a list of fork.Side. Release 5 ignores them.
+	SetAside json.RawMessage `json:",omitempty"`
 }
 
 // RequireBuildFor refuses an applicant that lacks the cluster's version, which a promoted cluster's handshake does not show it.
@@ -81,7 +80,7 @@ func (s *starter) addressesOf(ctx context.Context, cluster []answer, asked []str
 
 // apply asks at every URL, since only the leader can decide. Both results are zero if none did.
 func (s surveyor) apply(
-	ctx context.Context, cluster uint64, urls []string, setAside []fork.Side,
+	ctx context.Context, cluster uint64, urls []string, setAside json.RawMessage,
 ) (consent Admission, refusal string) {
 	application := Application{
 		Disk: s.store.Identity().Member, PeerURLs: s.PeerURLs,

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/rollcall"
 	"github.com/swapline/swapline/internal/epoch"
@@ -32,7 +31,7 @@ type starter struct {
 	opened     situation
 	unreadable error
 	// setAside is the argument of Join.
-	setAside func() []fork.Side
+	setAside func() json.RawMessage
 
 	listener listener
 	claims   claims
@@ -114,8 +113,8 @@ func (s *starter) situation() situation {
 // NoteFormerVolume keeps an empty disk from founding a store by itself, unless path is "". It comes before Join.
 func (s *starter) NoteFormerVolume(path string) { s.formerVolume.Store(&path) }
 
-// Join returns once the disk belongs to a cluster. setAside is [fork.Examiner.SetAside].
-func (s *starter) Join(ctx context.Context, setAside func() []fork.Side) error {
+// Join returns once the disk belongs to a cluster. setAside gives [Application.SetAside].
+func (s *starter) Join(ctx context.Context, setAside func() json.RawMessage) error {
 	s.setAside = setAside
 	if err := errors.Join(s.unreadable, s.drawOwnID()); err != nil {
 		return err

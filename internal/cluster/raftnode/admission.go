@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/cluster/fork"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/cluster/join"
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -66,10 +67,7 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 		return nil, err
 	}
 	// The file now has every choice that an operator has made, so a history that was given up stops nobody.
-	for _, former := range applicant.SetAside {
-		n.forks.Meet(former)
-	}
-	if err := a.requireNoConflict(); err != nil {
+	if err := a.meetSetAside(applicant.SetAside); err != nil {
 		return nil, err
 	}
 	members, index, err := n.Store.Members()
@@ -100,6 +98,30 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	n.Logger.Info("admitted a new disk as a learner", "name", place.Name, "was", hexID(place.ID), "member", hexID(consent.Member))
 	consent.Since, consent.Members = result.Index, result.Members
 	return json.Marshal(consent)
+}
+
+// encodeSetAside returns this replica's [join.Application.SetAside].
+func (n *Node) encodeSetAside() json.RawMessage {
+	sides := n.forks.SetAside()
+	if len(sides) == 0 {
+		return nil
+	}
+	encoded, _ := json.Marshal(sides) // strings and numbers cannot fail
+	return encoded
+}
+
+// meetSetAside compares an applicant's quarantined disks with this history, and refuses it if one conflicts.
+func (a admissions) meetSetAside(encoded json.RawMessage) error {
+	var sides []fork.Side
+	if len(encoded) > 0 {
+		if err := json.Unmarshal(encoded, &sides); err != nil {
+			return err
+		}
+	}
+	for _, former := range sides {
+		a.node.forks.Meet(former)
+	}
+	return a.requireNoConflict()
 }
 
 // requireNoConflict refuses an applicant while this member knows of another history.
