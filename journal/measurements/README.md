@@ -26,5 +26,6 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [fleets-under-real-conditions](fleets-under-real-conditions.md) | The fleets under real conditions: every run | current |
 | [the-direct-fleet](the-direct-fleet.md) | The direct fleet, under real conditions | current |
 | [fleets-at-250000](fleets-at-250000.md) | The three fleets at 250,000 machines, beside release 5 | current |
+| [fleets-at-250000-again](fleets-at-250000-again.md) | The same on a later build, with real values and smaller Kubernetes fleets too | current |
 | [failures-at-250000](failures-at-250000.md) | Each fleet through a killed leader, a dark zone, restarts, a stalled disk, a power cut, an overload and half an hour of swaps | current |
 | [the-whole-crowd](the-whole-crowd.md) | The direct fleet with its whole crowd, and what still makes its reads late | current |

@@ -79,6 +79,13 @@ The load generator slept for under 10% of the time in all of these, so they most
 **With both changes,** three runs with encrypted values, on the disk and with a minute of history (c51ccbc1), passed this gate twice. The third had 1.13% late, and a p99 of 1.08 s.
 So the margin is small. The reader's gain by itself was not measured in a fleet.
 
+**With real values the gate still fails:** 1.51 to 1.61 s, with 2.5 to 2.8% late, in [three runs](../../measurements/fleets-at-250000-again.md) on the disk with a minute of history. That is no better than before either change,
+and worse than referrals alone gave with files in memory. Those runs had no timers, so the limit is not known. The next trace should look at these:
+
+- Whether referrals were used at all. One page that is not in memory ends them for 30 s, and only a debug message says so.
+- The six readers on each side, since real values take two reads on the borrower, and ext4 may be slower than memory.
+- Which zone the lender was in. It was the borrower's in every timed run of the tables above, but for the one row that says otherwise.
+
 ## What stands in the way of more machines
 
 Steady figures on the quiet machine, with the old load generator. Files were in memory, with 20 s of history. One run each, but six at 250,000 with real values and three with encrypted.
