@@ -6,7 +6,15 @@ As of 2027-01-10. All tests and reviews named here were model-run. Cluster versi
 
 The target is 250,000 in each fleet under real conditions, through each of four faults, and the goal 500,000.
 
-@HELD@
+| Fleet | [A swap](measurements/fleets-at-250000-again.md), on 34ae679c | [A killed leader](measurements/failures-at-250000.md) | A dark zone; a rolling restart |
+|---|---|---|---|
+| Proxied | 250,000, in one run, and in three on an earlier build | 250,000 | 250,000 |
+| Direct | 250,000 in three of three, with a thinned crowd | 250,000 in three of three | **125,000.** At 250,000 the load itself was 3 to 4 s late, and no size between was tried |
+| Kubernetes, encrypted | **160,000.** Writes were late at 200,000 and 250,000, on the shared disk | Not run | Not run |
+| Kubernetes, real | Not 250,000 in three runs, for watch delay alone (1.5 to 1.6 s). No smaller size was tried | 250,000 | 250,000 |
+
+**So the number is 125,000 through the worst fault, and 160,000 through a swap.** A cell is one run unless it says otherwise, and the failures ran on busy hosts. No answer was wrong.
+Two later fixes are untimed, and neither is on the path of a read or a write: the comparison of a quarantined disk, and the check of a migration's order.
 
 [Where the time goes](measurements/where-the-time-goes.md) has each fleet beside its limits, on earlier builds. The present limits are in the entries on
 [the disk](decisions/storage/letting-the-file-lag.md), [a watcher's backlog and the applier](decisions/watches/one-large-backlog.md), and [the crowd](measurements/the-whole-crowd.md).
@@ -95,7 +103,7 @@ And with no store ID, a replacement that would leave the voters under `new` a mi
 
 - A default client's first hedge may take 1,750 ms, where it was 250, so that a fleet's dials are spread. Its test follows.
 - With our client, the benchmark's gate on long reads goes by the bystander while a replica is away. Half of the clients in its test of a killed leader are lean copies.
-- The load generator reads a watcher of everything on a goroutine of its own, as grpc-go does. That eases the gate on watch delay.
+- The load generator reads a watcher of everything on a goroutine of its own, as grpc-go does. That eases the gate on watch delay. Only a profile shows that it is no faster than clientv3: run `BenchmarkBacklog` on a quiet machine.
 - Each crash point runs with light files or with heavy ones, and not both. One test of deletions flushes first, and no longer covers keys that are not flushed.
 - [Two tests required more than is promised](bugs/faulty-tests/found-by-dithering.md), and have other assertions. One of them showed that audit-5's letter is broken, which is now a known issue.
 - The chart's test replaces two of the manifests. It lacks their strict validation, and their check of the counter's files.
@@ -106,13 +114,13 @@ And with no store ID, a replacement that would leave the voters under `new` a mi
 
 `.ci/run` takes about 20 minutes, where the aim is 15. Both tests that failed in the last submission showed faults of the server, which are fixed.
 [12,000 runs, most with random sleeps in the servers,](bugs/faulty-tests/found-by-dithering.md) found two more, and ten false premises of tests. Each half hour still found a new kind, so 19 passes in 20 is not shown.
-@CI@
+Of the last two full runs, one failed on the demo's options, and the other on a timeout of `swapline migrate cut`. Both are fixed. The second was not reproduced, and other commands that need root still check their caller only once.
 
 ## Next, in order
 
 1. **The final check:** the promises against a recorded history, the old cases, and the figures of all five releases' data and of the peers.
 2. **Runs that are owed:** the 8 GB swap, `many-keys`, catch-up on volumes, `crowd`, `bench wide`, a long JWT, and our client through rolling restarts.
-3. **Kubernetes:** the start of a slow spell of the disk, the gate for floods, and one stream's rate. Large objects probably need [a value to be written once](decisions/storage/writing-a-value-once.md), which is a new format.
+3. **Kubernetes:** with real values, referrals gained nothing, so check first whether the borrower falls back to whole events. Then the start of a slow spell of the disk, the gate for floods, and one stream's rate. Large objects probably need [a value to be written once](decisions/storage/writing-a-value-once.md), which is a new format.
 4. **Direct:** the load's eight cores are seconds late in a dark zone and a rolling restart, so try it with twelve. In the crowd, reads can now gain only at the cost of dials.
 5. **A hand-over while all disks hang,** and quicker refusals under overload.
 6. **Separate machines:** power cuts and partitions with the new formats, and the tree of read replicas at 100 and 1,000 machines. Neither has been run on this build.
