@@ -46,13 +46,13 @@ func (s *Server) compare(from peer.Identity, req request, reply *answer) {
 		return
 	}
 	for _, former := range req.SetAside {
-		s.Meet(former)
+		// Reads that pass through this replica get the leader's answers, which may be from past a fork.
+		if !s.Meet(former).CanJudge(former) {
+			reply.Beat.Current = false
+		}
 	}
 	other.Conflict = conflict
 	own := s.Meet(other)
-	if own.Blank && len(req.SetAside) > 0 { // it cannot test those disks either
-		reply.Beat.Current = false
-	}
 	if own.Conflict {
 		reply.Forked, reply.SameEntries, reply.Side = true, false, &own
 	}

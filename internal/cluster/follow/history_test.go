@@ -154,3 +154,32 @@ func TestAnotherStateOfTheSameEntriesIsNoConflict(t *testing.T) {
 		storetest.Equal(t, "only the states differ", reply.SameEntries, !conflict)
 	}
 }
+
+// The quarantined disk has committed entries up to 20. An upstream that has fewer may yet be sent others.
+//
+// Promises: fork-8.
+func TestAnUpstreamThatLagsBehindAQuarantinedDiskPassesNothingOn(t *testing.T) {
+	founder := state.Member{ID: 1}
+	sideOf := func(d storetest.Disk) fork.Side { return fork.NewExaminer(fork.Options{Store: d.Store}).Side() }
+	quarantined, d := storetest.Found(t, store.Retention{}, founder), storetest.Found(t, store.Retention{}, founder)
+	commitPuts(quarantined, 2, 20, 2)
+	commitPuts(d, 2, 9, 2)
+	upstream := &Server{ServerOptions: ServerOptions{Store: d.Store, Routes: route.NewTable()}}
+	upstream.Meet = fork.NewExaminer(fork.Options{Store: d.Store}).Meet
+	vouches := func(former fork.Side) bool {
+		blank := &fork.Standing{Cluster: storetest.Cluster, Blank: true}
+		req := request{Standing: blank, SetAside: []fork.Side{former}}
+		var reply answer
+		reply.Beat.Current = true
+		upstream.compare(peer.Identity{Cluster: storetest.Cluster}, req, &reply)
+		return reply.Beat.Current
+	}
+
+	former := sideOf(quarantined)
+	storetest.Equal(t, "it vouches while it lags", vouches(former), false)
+	stranger := former
+	stranger.Cluster++
+	storetest.Equal(t, "it vouches beside a disk from before a restore", vouches(stranger), true)
+	commitPuts(d, 10, 20, 2)
+	storetest.Equal(t, "it vouches once it has the same entries", vouches(former), true)
+}

@@ -67,6 +67,15 @@ func (s Side) committed() epoch.History {
 	return h
 }
 
+// CanJudge reports whether [Examiner.Meet], which returned this side, has had the last word on the other.
+// It has not if the other is ahead, since the two may yet part.
+func (s Side) CanJudge(other Side) bool {
+	if s.Blank {
+		return false
+	}
+	return s.Conflict || s.Cluster != other.Cluster || other.History.Committed <= s.History.Committed
+}
+
 // nameAt returns the name that the history had when index was its last commit.
 func (s Side) nameAt(index uint64) epoch.Name {
 	e := s.History.At(index)

@@ -16,4 +16,9 @@ The replica still tests the disks itself once it has a file.
 
 **Cost.** The first request waits until the quarantined disk's log has been read, which used to happen beside it. That was not timed on a long log.
 
-**Limits,** by reading. A leader or upstream of release 5 ignores the histories. An upstream that has yet to reach the point of the fork finds the conflict only once it gets there.
+**A second hole.** An upstream that had yet to reach the point of the fork found no conflict, and passed reads on to a leader that was past it.
+It now declines until it has as many committed entries as the quarantined disk (`Side.CanJudge`). `TestAnUpstreamThatLagsBehindAQuarantinedDiskPassesNothingOn` failed before that.
+The test that a downstream's own history gets (`expects`) was not reused. It goes by the last entry, and a disk with an entry that was never committed would wait for good in an idle cluster.
+
+**Left open,** by reading. A leader or upstream of release 5 ignores the histories. To refuse such a peer would keep a quarantined replica out for the whole of an upgrade.
+It takes a fork, which is outside the fault model, a quarantine and an upgrade at once, and release 5 has the same fault by itself.
