@@ -173,29 +173,34 @@ func (d *door) Admit(call *rpc.Stream, request proto.Message) error {
 
 // authorize applies the column callers. A handler that waits long calls it again, since a role can be taken away.
 func (d *door) authorize(call *rpc.Stream) error {
-	s := d.server
-	var err error
 	switch d.callers {
 	case anyone, byState, byHandler:
 		return nil
-	case anyUser:
-		err = s.reads.MayObserve(call.Context(), s.credentialOf(call))
-	case root, rootForCommand:
-		err = s.reads.MayAdminister(call.Context(), s.credentialOf(call))
-	case backups:
-		err = s.reads.May(call.Context(), s.credentialOf(call), auth.Backup)
-	case monitors:
-		err = s.reads.May(call.Context(), s.credentialOf(call), auth.Monitor)
-	case rootForMembers:
-		err = s.reads.MayChangeMembers(call.Context(), s.credentialOf(call))
-	default:
-		panic(fmt.Sprintf("api: no rule for the callers of %s", call.Method()))
+	case anyUser: // clients ask for these to find a sound replica, so a refusal must be quick
+		return refusal.AsStatus(d.server.reads.MayObserve(call.Context(), d.server.credentialOf(call)))
 	}
-	err = refusal.AsStatus(err)
+	err := d.server.insistOnCheck(call.Context(), func() error { return refusal.AsStatus(d.checkOperator(call)) })
 	if d.callers == rootForCommand && errors.Is(err, route.ErrUnknown) {
 		return read.ErrBehind
 	}
 	return err
+}
+
+// checkOperator makes one attempt to judge the caller of a method that is not for every user.
+func (d *door) checkOperator(call *rpc.Stream) error {
+	ctx, reads, caller := call.Context(), d.server.reads, d.server.credentialOf(call)
+	switch d.callers {
+	case root, rootForCommand:
+		return reads.MayAdminister(ctx, caller)
+	case backups:
+		return reads.May(ctx, caller, auth.Backup)
+	case monitors:
+		return reads.May(ctx, caller, auth.Monitor)
+	case rootForMembers:
+		return reads.MayChangeMembers(ctx, caller)
+	default:
+		panic(fmt.Sprintf("api: no rule for the callers of %s", call.Method()))
+	}
 }
 
 // authorizeAgain repeats the check of callers for the call that ctx belongs to.

@@ -19,3 +19,10 @@ func insist[R any](ctx context.Context, verdict func() *health.Verdict, read fun
 	})
 	return reply, err
 }
+
+// insistOnCheck repeats the check of an operator's rights. That read can outlast one round, as it does while a
+// migration lists etcd's users again, and the commands do not send their orders twice.
+func (s *server) insistOnCheck(ctx context.Context, check func() error) error {
+	_, err := insist(ctx, s.replica.Verdict, func() (struct{}, error) { return struct{}{}, check() })
+	return err
+}

@@ -30,13 +30,9 @@ func (s *server) migrationService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{ServiceName: migrationServiceName, Methods: []grpc.MethodDesc{{MethodName: "Order", Handler: order}}}
 }
 
-// orderMigration insists on its check of the caller. That read waits while etcd's users are listed again,
-// which can outlast one round, and the command does not send its order twice.
 func (s *server) orderMigration(ctx context.Context, order []byte) ([]byte, error) {
 	migration := s.replica.Migration()
-	_, err := insist(ctx, s.replica.Verdict, func() (struct{}, error) {
-		return struct{}{}, migration.MayOrder(ctx, s.credential(ctx), order)
-	})
+	err := s.insistOnCheck(ctx, func() error { return migration.MayOrder(ctx, s.credential(ctx), order) })
 	if err != nil {
 		return nil, err
 	}

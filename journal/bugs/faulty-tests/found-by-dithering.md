@@ -85,4 +85,5 @@ The step is no shorter by design. Its timed tests take about 3,300 s on eight la
 ## One more, in a full run
 
 `TestEverythingMovesFromEtcd37AndBack` failed once with no dithering: `swapline migrate cut` got `request timed out`. A user had just been deleted on etcd, so the users were being listed again, and the read that checks the caller gave up after its one round of 220 ms.
-etcd's clients send such a read again, but the command sends its order once. The check now insists, as a login's does. The failure was not reproduced, and has no test of its own. Other commands that need root make the same check once.
+etcd's clients send such a read again, but the command sends its order once. The check now insists, as a login's does. The failure was not reproduced, and has no test of its own.
+Every other method for operators made the same check once, so the door now insists for all of them (`insistOnCheck`). Calls that any user may make are still refused at once, since clients use them to find a sound replica.
