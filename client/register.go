@@ -25,6 +25,8 @@ import (
 // ran out, or was restored without its keys. Another may hold its keys now.
 var ErrLeaseLost = errors.New("swapline: the lease is lost")
 
+var errUnanswered = errors.New("swapline: a renewal has had no answer for a whole TTL")
+
 // RegisterOptions describe a [Registration].
 type RegisterOptions struct {
 	// TTL is how long the keys outlast the program. It is rounded up to whole seconds.
@@ -51,6 +53,9 @@ type Registration struct {
 	life      context.Context
 	end       context.CancelCauseFunc
 	stopped   chan struct{}
+
+	// ttl is what the store has last granted. It belongs to whoever renews.
+	ttl time.Duration
 
 	// gets read the keys. claimedIn is the cluster in which they were last seen on the lease, or zero before the claim.
 	gets      []clientv3.Op
@@ -135,7 +140,8 @@ func (r *Registration) noteLoss(err error) error {
 }
 
 func (r *Registration) noteRenewal(sent time.Time, seconds int64) {
-	r.heldUntil.Store(new(sent.Add(time.Duration(seconds) * time.Second)))
+	r.ttl = time.Duration(seconds) * time.Second
+	r.heldUntil.Store(new(sent.Add(r.ttl)))
 }
 
 // takeLease renews the lease in the file, or else is granted a new one.
@@ -170,6 +176,9 @@ func (r *Registration) keepAlive() {
 	for failures := 1; ; failures++ {
 		before := r.HeldUntil()
 		err := r.renewOnOneStream()
+		for errors.Is(err, errUnanswered) { // as in an outage, which is no reason to give up
+			err = r.renewOnOneStream()
+		}
 		if r.HeldUntil().After(before) {
 			failures = 1
 		}
@@ -194,8 +203,13 @@ func (r *Registration) renewOnOneStream() error {
 	}
 	for wait.Sleep(ctx, rules.Spread(max(time.Until(r.HeldUntil())/3, 0))) {
 		sent := time.Now()
+		// A later answer could not move HeldUntil past the present, and a lost one would hide the lease's end for good.
+		overdue := time.AfterFunc(r.ttl, cancel)
 		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(r.lease)}) // Recv says why it failed
 		reply, err := stream.Recv()
+		if !overdue.Stop() {
+			return errUnanswered
+		}
 		if err != nil {
 			return err
 		}

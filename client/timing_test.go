@@ -39,6 +39,7 @@ type stage struct {
 	// used has had the last read.
 	used                atomic.Pointer[puppet]
 	reads, puts, writes atomic.Int32
+	renewalStreams      atomic.Int32
 	down, overloaded    atomic.Bool
 
 	mu    sync.Mutex
@@ -124,6 +125,7 @@ func onStage(t *testing.T, test func(t *testing.T, s *stage, c *client.Client)) 
 			server := grpc.NewServer(grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(1<<20))
 			pb.RegisterKVServer(server, p)
 			pb.RegisterWatchServer(server, p)
+			pb.RegisterLeaseServer(server, forgetfulLessor{stage: s})
 			grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 			go func() { _ = server.Serve(p.listener) }()
 			t.Cleanup(server.Stop)

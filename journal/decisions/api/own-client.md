@@ -111,3 +111,10 @@ Within half an hour of the first landing, on real processes. A fifth finding is 
 | A mirror whose file came from another cluster, with a higher revision, passed `WaitFor` with an old value | `WaitFor` and `Age` compare the cluster too |
 | A registration with a JWT in its context renewed with none, and lost its lease in silence | `Config.Token`. A token in the context is refused, and refusals that outlast the TTL end the registration |
 | A discovered address passed to a replica of another cluster, which then acknowledged the client's writes | The health check names the cluster, and a discovered endpoint must show the one that named it |
+
+## A renewal that is never answered
+
+A test of `Register` hung once on a starved machine, and its cause was not found. But reading showed one way to hang: a replica that answers pings and not a keep-alive. The registration then never learnt that its lease had ended.
+A renewal now waits one TTL, and then opens a new stream. That does not count as a refusal, since an outage looks the same. `TestARegistrationLearnsOfItsLossThoughARenewalIsNeverAnswered` failed before.
+
+A shorter wait could save the lease, and was not chosen: in a cluster that answers slowly, no answer would ever be heard, and every holder would send more just then. After a whole TTL, the answer is of no use anyway.
