@@ -20,6 +20,7 @@ import (
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/statetest"
+	"github.com/swapline/swapline/internal/storage/backend"
 )
 
 // A trio is the state of three voters, whose keepers all apply their commands to it directly.
@@ -33,12 +34,15 @@ type trio struct {
 	behind atomic.Bool
 	// watched, if set, lists the tokens of open watches for the keepers that start afterwards.
 	watched func() []string
+	// pin is the file of the keepers that start afterwards.
+	pin func() *backend.View
 }
 
 func newTrio(t *testing.T, ttl time.Duration) *trio { return newTrioAt(t, ttl, compat.Newest) }
 
 func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 	c := &trio{Store: statetest.NewAt(t, version), t: t, ttl: ttl}
+	c.pin = c.Pin
 	var voters []state.Member
 	for id := range uint64(3) {
 		voters = append(voters, state.Member{ID: id + 1, PeerURLs: []string{fmt.Sprint("http://", id)}})
@@ -62,7 +66,7 @@ func newTrioAt(t *testing.T, ttl time.Duration, version compat.Version) *trio {
 // run starts a voter's keeper, whose wall clock is ahead by so many nanoseconds.
 func (c *trio) run(member uint64, ahead *atomic.Int64) (_ *Keeper, stop func()) {
 	k := NewKeeper(Options{
-		TTL: c.ttl, Pin: c.Pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
+		TTL: c.ttl, Pin: c.pin, Member: func() uint64 { return member }, CaughtUp: func() bool { return !c.behind.Load() },
 		Proofs: newProofs(new([]byte)),
 		Wall:   func() time.Time { return time.Now().Round(0).Add(time.Duration(ahead.Load())) },
 		Commit: func(ctx context.Context, command state.Command) state.Result {

@@ -10,6 +10,8 @@ const (
 	startPause = 20 * time.Millisecond
 	// retryPause follows a report of uses that failed, so that the next falls within an [auth.Hearing].
 	retryPause = 250 * time.Millisecond
+	// lagPause caps the pause while the file lacks a token that is in use.
+	lagPause = 500 * time.Millisecond
 	// wakePause is the least time between reports that are made before they are due.
 	wakePause = 50 * time.Millisecond
 	// openWait is how long a login waits for a new session, if another will do.

@@ -75,6 +75,15 @@ func (u *uses) putBack(tokens []string) {
 // forget has each token's next use noted again.
 func (u *uses) forget() { u.each(func(s *shard) { s.seen = nil }) }
 
+// forgetOne is forget for one token.
+func (u *uses) forgetOne(token string) {
+	hash := maphash.String(u.seed, token)
+	s := &u.shards[hash%shards]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.seen, hash)
+}
+
 func (u *uses) each(change func(*shard)) {
 	for i := range u.shards {
 		s := &u.shards[i]

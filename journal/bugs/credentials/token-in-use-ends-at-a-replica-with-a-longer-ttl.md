@@ -10,6 +10,15 @@
 
 **Fix.** A period of reports lasts only as long as that of the shortest-lived token that was reported in it.
 
-**Cost.** While such a token is in use, the replica reports all tokens at that pace. It learns a token's life from its own file, so it keeps its own pace for a token that the file lacks.
+**Cost.** While such a token is in use, the replica reports all tokens at that pace.
 
-**Test.** `TestATokenInUseLastsAtAReplicaWithALongerTTL`.
+**What that fix left.** A replica learns a token's life from its own file, and kept its own pace for a token that the file lacked. The simulator's seed 661056 of `together` met this:
+the first use came during a swap, the next four were not reported, and the token ended in use. Now each use of such a token is reported within half a second, and an open watch's every half second, until the file has it.
+
+| Other ways | Why not |
+|---|---|
+| Report such a token again and again until the file has it | A replica that is stuck would keep an idle token alive |
+| Begin a new period once the file has it | A long swap outlasts the token, and each new period reports every token |
+| Report it at once, as one that is at risk | Made-up tokens could cause twenty entries a second. Now they can cause four, where it was one in 2.5 s |
+
+**Tests.** `TestATokenInUseLastsAtAReplicaWithALongerTTL` and `TestATokenInUseLastsAtAReplicaWhoseFileLacksIt`.
