@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -306,7 +307,7 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 		} else if err != nil {
 			return err
 		}
-		g.noteReply()
+		g.noteReply(reply)
 		// The caller gets what the protocol has counted as delivered, even if the leg ends meanwhile.
 		if err := m.take(streamCtx, reply); err != nil {
 			return finalError{err}
@@ -314,12 +315,16 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 	}
 }
 
-func (g *leg) noteReply() {
+func (g *leg) noteReply(reply proto.Message) {
 	now := time.Now()
 	if now.Sub(g.last) > rules.SuspectAfter {
 		g.streak = 0
 	}
-	if g.last.IsZero() {
+	switch _, isWatch := reply.(*pb.WatchResponse); {
+	case !g.last.IsZero():
+	case isWatch: // a replica that is cut off confirms a watch too, so this must not end the search for another
+		g.link.pool.rounds.Store(0)
+	default:
 		g.link.succeeded()
 	}
 	g.last = now

@@ -135,7 +135,7 @@ func (m *movingStream) hear(message proto.Message, err error) {
 		m.rest(err)
 		return
 	}
-	m.noteReply()
+	m.noteReply(message)
 	deliver := true
 	switch reply := message.(type) {
 	case *pb.LeaseKeepAliveResponse:
@@ -151,14 +151,18 @@ func (m *movingStream) hear(message proto.Message, err error) {
 	}
 }
 
-func (m *movingStream) noteReply() {
+func (m *movingStream) noteReply(reply proto.Message) {
 	now := m.link.conn.heard
 	if now.Sub(m.last) > rules.SuspectAfter {
 		m.streak = 0
 	}
 	if m.last.IsZero() {
 		m.failures = 0
-		m.link.succeeded()
+		if _, isWatch := reply.(*pb.WatchResponse); isWatch {
+			m.rounds = 0
+		} else {
+			m.link.succeeded()
+		}
 	}
 	m.last = now
 	m.streak++

@@ -34,3 +34,4 @@
 | [time-to-live-overstates](time-to-live-overstates.md) | TimeToLive promised time that the next leader did not give | fixed |
 | [deposed-leader-leaves-writes-in-doubt](deposed-leader-leaves-writes-in-doubt.md) | A deposed leader that swapped in a file left its own writes in doubt | fixed |
 | [short-lease-lost-behind-two-endpoints](short-lease-lost-behind-two-endpoints.md) | A lease of 3 s is lost when two of its endpoints are cut off | open |
+| [own-client-returns-to-a-cut-off-replica](own-client-returns-to-a-cut-off-replica.md) | Swapline's client took its watches back to a replica that was cut off | fixed |

@@ -1,0 +1,3 @@
+# The promise check of release 6
+
+**Status:** current.
