@@ -53,7 +53,7 @@ const (
 )
 
 // paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
-func paceCollector(ctx context.Context, voterAway func() bool) {
+func paceCollector(ctx context.Context, voterAway, clientsHoldMuch func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -62,7 +62,9 @@ func paceCollector(ctx context.Context, voterAway func() bool) {
 	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap))
 	advised := !hugePagesOnRequest()
 	for p.awaitCollection(ctx) {
-		plan := p.measure().plan(small, spare)
+		heap := p.measure()
+		heap.marked = p.lasting(heap.marked, clientsHoldMuch())
+		plan := heap.plan(small, spare)
 		if plan.reserve > 0 && !advised {
 			p.prepareRoom(int64(advisedShare * spare))
 			advised = true
@@ -97,6 +99,7 @@ type pacer struct {
 	last       time.Time
 	allocated  uint64  // by then
 	rate       float64 // of allocation, in bytes a second
+	marked     float64 // what lasting last returned
 	// dearBeforeSwap is not set for a replica that swaps as it starts. What that has held says nothing of its needs.
 	dearBeforeSwap bool
 }
@@ -235,6 +238,16 @@ func (p *pacer) measure() heapSize {
 	p.rate = (p.rate*max(window-elapsed, 0) + float64(allocated-p.allocated)) / max(window, elapsed)
 	p.allocated, p.last = allocated, now
 	return heapSize{live: float64(live), marked: float64(min(marked, live)), rate: p.rate}
+}
+
+// lasting returns how many of the marked bytes earn the heap room. What grows while clients hold much of their budget
+// is replies that are being built. If those earned room, a flood of lists would take many times that budget.
+func (p *pacer) lasting(marked float64, clientsHoldMuch bool) float64 {
+	if clientsHoldMuch {
+		marked = min(marked, p.marked)
+	}
+	p.marked = marked
+	return marked
 }
 
 // set changes GOGC, and the soft limit with it.

@@ -44,6 +44,30 @@ func TestOnlyABusyHeapThatIsSmallOrDearIsCollectedLessOften(t *testing.T) {
 	}
 }
 
+// Promises: read-8.
+func TestRepliesThatFillTheBudgetEarnAHeapNoRoom(t *testing.T) {
+	const mb = 1 << 20
+	var p pacer
+	for _, step := range []struct {
+		name            string
+		marked          float64
+		clientsHoldMuch bool
+		percent         int
+	}{
+		{"at first", 20 * mb, false, 100},
+		{"in a flood of lists", 300 * mb, true, 100},
+		{"later in that flood", 300 * mb, true, 100},
+		{"once a fleet has connected", 148 * mb, false, 530},
+		{"in a flood beside that fleet", 400 * mb, true, 530},
+		{"in a flood after the fleet has left", 20 * mb, true, 100},
+	} {
+		heap := heapSize{live: 400 * mb, marked: p.lasting(step.marked, step.clientsHoldMuch), rate: 100 * mb}
+		if got := heap.plan(smallHeap, spareHeap).percent(); got != step.percent {
+			t.Errorf("%s, GOGC is %d, want %d", step.name, got, step.percent)
+		}
+	}
+}
+
 func TestAHighGOGCComesWithAMemoryLimit(t *testing.T) {
 	const mb, given = 1 << 20, 2 << 30
 	for _, c := range []struct {
