@@ -49,3 +49,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [breaking-the-serving-path](breaking-the-serving-path.md) | Trying to break the serving path | current |
 | [breaking-replacements](breaking-replacements.md) | Model-run tries at breaking `swapline replace` and spares | current |
 | [breaking-referrals-and-the-lagging-file](breaking-referrals-and-the-lagging-file.md) | Model-run tries at breaking referrals, the lagging file and the last changes to serving, and a second reading of changed tests | current |
+| [sixth-release-cases](sixth-release-cases.md) | A model-run pass over the cases that earlier reviews wrote, the upgrade from release 5, and the data of five releases | current |

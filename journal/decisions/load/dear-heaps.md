@@ -44,6 +44,19 @@ Without the two rules before the last, the steady read p99 was 31 ms on 20 cores
 
 **Cost.** A replica of that fleet takes 2.5 to 3 GB where it took 1.3. `GOGC=100` gives that back.
 
+## Replies earn no room
+
+The first rule took any heap with many pointers for a fleet's. But a list that is built whole is all pointers too, so a flood of lists earned the whole 2 GiB, and then filled it. [One of the cases that earlier reviews wrote](../../reviews/sixth-release-cases.md) showed that.
+So while clients hold over half of their budget, the marked bytes that count cannot rise. A replica keeps the room that it has earned.
+
+| The most anonymous memory, MB, in one run each | 00fa7121 | Before | Before, with `GOGC=100` | After |
+|---|---|---|---|---|
+| 4,000 clients each list 40,000 leases | 548 | 2,703; 2,457 | 584 | 653 |
+| 4,000 clients each list 40,000 keys, sorted | | 2,346 | | 457 |
+| 200 clients each list 400,000 leases | | 1,764 | | 573 |
+
+Two other ways were not built. Room by the number of connections would take it from a fleet behind proxies, which has few. Subtracting the budget's bytes would take it from a fleet just as that reconnects and lists.
+
 ## Fewer bytes for a connection
 
 A heap profile of one replica had 17 KB for each connection, with its two streams and two watches.
