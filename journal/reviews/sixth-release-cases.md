@@ -37,7 +37,7 @@ A full-size benchmark took all cores for 200 s during the first pass. These case
 - `many-leases-on-one-stream-lost-in-long-write` lost all 40,000 leases of 3 s, in a deletion that took 84 s. It took 13 s in the second run. That is the known issue of [a starved leader](../../docs/known-issues.md#a-starved-leader-costs-short-leases).
 - `reads-stop-on-member-change-in-long-write`, `reads-stop-behind-queued-long-writes`, `refused-auth-call-loses-all-leases`, `renewed-lease-lost-in-long-write` and `request-waits-for-another-client` ran out of time before a verdict.
 
-`polling-time-to-live-overwhelms-the-leader` needs five cores to itself, and had them in none of its ten runs. It passed once, with a slowest read of 0.7 s against a limit of 1 s. In five runs beside simulations that read took 1.2 to 2.5 s, and in four its own driver was starved. Its control failed once and passed once.
+`polling-time-to-live-overwhelms-the-leader` needs five cores to itself, and had them in none of its ten runs. It passed once, with a slowest read of 0.7 s against a limit of 1 s. In five runs beside other work that read took 1.2 to 2.5 s, and in four its own driver was starved. Its control failed once and passed once.
 In the six runs with a verdict, no lease expired, no call failed, and no replica took over 191 MiB. On release 5, up to 144 of 200 leases had expired.
 
 `new-read-replica-goes-round-etcd` passes with no answer to judge, since the replica refuses every call. It does so on release 5 too.
