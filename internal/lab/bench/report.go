@@ -195,6 +195,9 @@ func (r *Result) doubts() (doubts []string) {
 	if backlog := s.During.Latency[record.Backlog].P99; backlog > longestWait {
 		doubts = append(doubts, fmt.Sprintf("The load generator thinned the crowd: it dialled %s late.", Short(backlog)))
 	}
+	if late := s.During.Latency[record.TimerLag].Max; late > longestWait {
+		doubts = append(doubts, "The load generator put off watches, keep-alives and dials by "+Short(late)+".")
+	}
 	if r.Fault == Overload && r.heldThroughOverload() {
 		doubts = append(doubts, "This was no overload, since all of it was held. Raise --machines or --overload.")
 	}

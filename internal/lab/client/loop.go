@@ -32,6 +32,8 @@ type Loop struct {
 	// OnLap, if set before Run, hears of each batch of replies to calls, or of other input. It lay
 	// unread for up to that long, and its latency includes the wait.
 	OnLap func(replies bool, began, ended time.Time)
+	// OnTimers, likewise, hears when the first timer of each batch was due.
+	OnTimers func(due, now time.Time)
 
 	epoll, wakeup int
 	conns         []*leanConn // by descriptor
@@ -39,13 +41,15 @@ type Loop struct {
 	unflushed     []*leanConn
 	calls         list.List // of *leanStream, in order of deadline
 	timers        timers
+	pings         timers // which are never put off
 	born          time.Time
 	ticks         map[int64][]func() // see Soon
 	backlog       backlog
 	events        []unix.EpollEvent
 	ready         [lines][]visit
 	woken         bool
-	behind        bool // more was due than the last turn could send
+	behind        bool          // more was due than the last turn could send
+	late          time.Duration // and how long the oldest of that has been
 	fields        fieldSet
 	callFields    map[callKind]*callFields
 	knownBlocks   map[string]headerBlock // see standsAlone
@@ -99,14 +103,14 @@ func (l *Loop) Post(run func()) bool {
 
 // Run serves the loop until the context ends, then closes its lean
 // connections. It calls pace on every turn; pace sends what is due and says
-// how long it has until more is.
+// how long it has until more is, which is negative if it has left some for the next turn.
 func (l *Loop) Run(ctx context.Context, pace func(now time.Time) time.Duration) {
 	defer l.close()
 	for polled := time.Now(); ctx.Err() == nil; {
 		now, before := time.Now(), l.calls.Len()
 		l.runTimers(now)
 		wait := min(pace(now), longestWait)
-		l.behind = wait <= 0
+		l.behind, l.late = wait <= 0, max(-wait, 0)
 		l.flush()
 		wait = l.untilTimer(now, wait)
 		begun := l.calls.Len() - before

@@ -23,12 +23,12 @@ func (c *leanConn) pingWhenQuiet(pings Pings) {
 		return
 	}
 	if left := pings.After - time.Since(c.heard); left > 0 {
-		c.loop.After(left, func() { c.pingWhenQuiet(pings) })
+		c.loop.pings.add(left, func() { c.pingWhenQuiet(pings) })
 		return
 	}
 	c.writeFrame(http2.FramePing, 0, 0, make([]byte, len(bandwidthProbe)))
 	before := c.heard
-	c.loop.After(pings.Timeout, func() {
+	c.loop.pings.add(pings.Timeout, func() {
 		if c.heard.Equal(before) && !c.hasInput() {
 			c.fail(errSilent)
 		}

@@ -25,10 +25,12 @@ func (t *timers) Pop() any {
 	return popped
 }
 
+func (t *timers) add(wait time.Duration, run func()) { heap.Push(t, &timer{time.Now().Add(wait), run}) }
+func (t timers) due(now time.Time) bool              { return len(t) > 0 && !t[0].at.After(now) }
+func (t *timers) runFirst()                          { heap.Pop(t).(*timer).run() }
+
 // After runs a function on the loop once the time has passed.
-func (l *Loop) After(wait time.Duration, run func()) {
-	heap.Push(&l.timers, &timer{time.Now().Add(wait), run})
-}
+func (l *Loop) After(wait time.Duration, run func()) { l.timers.add(wait, run) }
 
 // soonTick is how much later than it was asked to Soon may run a function.
 const soonTick = 5 * time.Millisecond
@@ -65,7 +67,20 @@ func (l *Loop) runTick(tick int64) {
 // runTimers ends overdue calls and runs what is due, for one turn. Timers that renew
 // themselves would otherwise keep a loop that is behind from the input that stops them.
 func (l *Loop) runTimers(now time.Time) {
-	until, most := now.Add(fullTurn), len(l.unflushed)+turnWrites
+	for l.pings.due(now) { // a failure that was noticed late would put off its reads' retries unseen
+		l.pings.runFirst()
+	}
+	turn, writes := fullTurn, turnWrites
+	if l.timers.due(now) {
+		due := l.timers[0].at
+		if l.OnTimers != nil {
+			l.OnTimers(due, now)
+		}
+		if now.Sub(due) < giveWay*l.late {
+			turn, writes = shortTurn, shortTurnWrites
+		}
+	}
+	until, most := time.Now().Add(turn), len(l.unflushed)+writes
 	for l.expireCall(now) || l.runTimer(now) {
 		if len(l.unflushed) >= most || time.Now().After(until) {
 			return
@@ -74,9 +89,9 @@ func (l *Loop) runTimers(now time.Time) {
 }
 
 func (l *Loop) runTimer(now time.Time) bool {
-	due := len(l.timers) > 0 && !l.timers[0].at.After(now)
+	due := l.timers.due(now)
 	if due {
-		heap.Pop(&l.timers).(*timer).run()
+		l.timers.runFirst()
 	}
 	return due
 }
@@ -99,6 +114,9 @@ func (l *Loop) expireCall(now time.Time) bool {
 func (l *Loop) untilTimer(now time.Time, wait time.Duration) time.Duration {
 	if len(l.timers) > 0 {
 		wait = min(wait, l.timers[0].at.Sub(now))
+	}
+	if len(l.pings) > 0 {
+		wait = min(wait, l.pings[0].at.Sub(now))
 	}
 	if l.calls.Len() > 0 {
 		wait = min(wait, l.calls.Front().Value.(*leanStream).deadline.Sub(now))

@@ -129,7 +129,11 @@ func (a *agent) detour() {
 		a.retry(errNoConnection, a.detour)
 		return
 	}
+	began := time.Now()
 	a.certifiedDialer().Dial(s.ctx, other.endpoint, func(conn client.Conn, err error) {
+		if err == nil {
+			s.record.Observe(record.Connect, began, time.Now(), nil)
+		}
 		switch {
 		case err != nil:
 			a.retry(err, a.detour)

@@ -17,7 +17,7 @@ const progressInterval = 500 * time.Millisecond
 func (s *shard) stop() *record.Record {
 	s.ending.Store(true)
 	s.do(func() {
-		s.sources, s.plan.Pace = nil, Pace{}
+		s.sources, s.plan.Pace = s.reader.retrySources(), Pace{}
 		s.noteCores()
 	})
 	s.await(func() int { return s.inFlight })

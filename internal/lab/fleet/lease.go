@@ -114,15 +114,17 @@ func (l *lease) renew(due time.Time) {
 }
 
 // awaitAnswer leaves the repeats to our own client, for as long as that is open. link may be nil.
+// It also leaves out those that a frozen replica would never read, which in a dark zone outnumber all other requests.
 func (l *lease) awaitAnswer(link *link, due time.Time) {
 	s := l.agent.shard
 	s.loop.After(resendAfter, func() {
-		if link != nil && l.renewDue.Equal(due) {
+		frozen := link != nil && link == l.agent.link && s.failure.froze(link.endpoint)
+		if link != nil && !frozen && l.renewDue.Equal(due) {
 			link.Poll()
 		}
 		switch {
 		case !l.renewDue.Equal(due):
-		case s.Roaming && link != nil && !link.Retired():
+		case (s.Roaming && link != nil || frozen) && !link.Retired():
 			l.offered = time.Now()
 			l.awaitAnswer(link, due)
 		default:

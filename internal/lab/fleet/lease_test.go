@@ -126,3 +126,25 @@ func TestLeaseIsTheStoresLossUnlessTheShardLetItRunOut(t *testing.T) {
 		})
 	}
 }
+
+func TestKeepAliveIsRepeatedOnlyToAReplicaThatIsNotFrozen(t *testing.T) {
+	s, l, _ := oneLease(t)
+	stream := &countedStream{}
+	s.do(func() {
+		stream.Stream, l.agent.link.renewals = l.agent.link.renewals, stream
+		s.failure = Failure{Endpoints: s.Target.Endpoints, Frozen: true}
+	})
+	renewNow(l, 0)
+	var first time.Time
+	s.do(func() { first = l.offered })
+	s.await(func() int { return 1 + first.Compare(l.offered) }) // until a repeat has been due
+	s.do(func() {
+		if stream.sent != 1 {
+			t.Errorf("%d were sent to the frozen replica", stream.sent)
+		}
+		s.failure = Failure{}
+	})
+	if s.await(func() int { return max(2-stream.sent, 0) }) > 0 {
+		t.Error("it was never repeated")
+	}
+}

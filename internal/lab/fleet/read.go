@@ -22,7 +22,11 @@ type reader struct {
 	*shard
 	stranded []*read // that wait for a connection, the oldest first
 	atVictim []*agent
+	// Refused reads are sent again from these.
+	atOnce, afterPause *retryLine
 }
+
+func (s *reader) retrySources() []*source { return []*source{&s.atOnce.source, &s.afterPause.source} }
 
 // read is one range request, over all its attempts.
 type read struct {
@@ -33,6 +37,7 @@ type read struct {
 	done    func(*pb.RangeResponse, error)
 
 	since     time.Time // when this attempt was due; zero if attempts are not timed
+	retryAt   time.Time
 	attempts  int
 	refusedBy string
 }
@@ -103,18 +108,12 @@ func (s *reader) refused(r *read, err error) {
 		return
 	}
 	s.record.Retries++
-	var pause time.Duration
-	if r.attempts++; r.attempts%(len(s.Target.Endpoints)/2+1) == 0 {
-		pause = clientBackoff
+	r.attempts++
+	if r.attempts%(len(s.Target.Endpoints)/2+1) == 0 {
+		s.afterPause.add(r)
+	} else {
+		s.atOnce.add(r)
 	}
-	due := time.Now().Add(pause)
-	if !r.since.IsZero() {
-		r.since = due
-	}
-	s.loop.After(pause, func() {
-		s.record.Observe(record.Lag, due, time.Now(), nil)
-		s.attempt(r)
-	})
 }
 
 func (s *reader) sendRead(due time.Time) {

@@ -82,21 +82,20 @@ func (s *shard) sendFrom(sources []*source, now time.Time) time.Duration {
 	if len(sources) == 0 {
 		return time.Second
 	}
-	for range burst {
+	for sent := 0; ; sent++ {
 		next := sources[0]
 		for _, source := range sources {
 			if source.due.Before(next.due) {
 				next = source
 			}
 		}
-		if next.due.After(now) {
+		if next.due.After(now) || sent == burst {
 			return next.due.Sub(now)
 		}
 		s.record.Observe(record.Lag, next.due, now, nil)
 		next.send(next.due)
 		next.due = next.due.Add(next.gap())
 	}
-	return 0
 }
 
 // pickKey draws one of the shard's keys.

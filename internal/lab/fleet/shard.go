@@ -83,6 +83,8 @@ func newShard(config Config, index, count int) (*shard, error) {
 	s.dialer.Roaming, s.dialer.WhenFree = config.Roaming, s.whenFree
 	s.dialer.OnExtra = s.noteExtra
 	s.reader.shard, s.scanner.shard = s, s
+	s.reader.atOnce, s.reader.afterPause = s.reader.newRetryLine(0), s.reader.newRetryLine(clientBackoff)
+	s.sources = s.reader.retrySources()
 	s.makeAgents()
 	s.keys = make([]keyState, s.portion(config.Data.Groups)*config.Data.KeysPerGroup)
 	s.assignWatchers()
@@ -99,6 +101,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 		}
 		s.record.Observe(kind, began, ended, nil)
 	}
+	loop.OnTimers = func(due, now time.Time) { s.record.Observe(record.TimerLag, due, now, nil) }
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.workers.Go(func() { loop.Run(s.ctx, s.sendDue) })
 	return s, nil
