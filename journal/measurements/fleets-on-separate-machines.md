@@ -135,3 +135,13 @@ I did not show that the lost leases' keep-alives had never reached a replica. In
 One machine's 9,000 clients then dialled 560,000 times in 130 s, and lost 9,605 leases. Two read replicas were fetching their files as the fleet connected, by another mistake, which may have begun it.
 
 So more machines of this kind cannot answer the questions. That takes a network that carries several hundred thousand packets a second for each voter.
+
+## A fifth time: power cuts with the new formats, and a size that is held
+
+The questions, written before any machine was borrowed. One machine can only simulate a power cut, and its replicas share a disk and have no link of their own.
+
+1. Do real power cuts and partitions under a fleet's load keep every promise, with differences, packed records and the counters against rollbacks? None of those has met a real power cut.
+2. What do the link and the disk allow each fleet, and what size do five voters really hold through a swap, with clients like etcd's and with ours?
+3. Is our client's storm of dials gone?
+
+That takes five voters of 8 cores in three zones, each with a disk of 250 MB/s, eight machines of 4 cores for the load, and one for the recorders.
