@@ -41,6 +41,8 @@ type stage struct {
 	reads, puts, writes atomic.Int32
 	renewalStreams      atomic.Int32
 	down, overloaded    atomic.Bool
+	// A congested network delays all that the puppets send.
+	congested atomic.Bool
 
 	mu    sync.Mutex
 	dials []time.Time
@@ -92,7 +94,11 @@ type puppetConn struct {
 
 func (c puppetConn) Read(b []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(b); err != nil || !c.puppet.dark.Load() {
+		n, err := c.Conn.Read(b)
+		if err == nil && c.puppet.stage.congested.Load() {
+			time.Sleep(time.Second)
+		}
+		if err != nil || !c.puppet.dark.Load() {
 			return n, err
 		}
 	}
@@ -232,6 +238,31 @@ func TestAConnectedClientSeldomDialsReplicasThatAreFull(t *testing.T) {
 		readers.Wait()
 		if dials := s.countDials() - before; dials > 100 {
 			t.Errorf("it dialled %d times in a minute", dials)
+		}
+	})
+}
+
+func TestACongestedNetworkGetsFewDials(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
+		s.congested.Store(true)
+		before := s.countDials()
+		for range 60 {
+			timeRead(t, c, new(pb.RangeRequest))
+			time.Sleep(time.Second)
+		}
+		if dials := s.countDials() - before; dials > 5 {
+			t.Errorf("60 reads made %d dials", dials)
+		}
+
+		s.congested.Store(false)
+		s.used.Load().dark.Store(true)
+		if took := timeRead(t, c, new(pb.RangeRequest)); took > 6*time.Second {
+			t.Errorf("just after the congestion, it took %v to leave a dark replica", took)
+		}
+		time.Sleep(30 * time.Second)
+		s.used.Load().dark.Store(true)
+		if took := timeRead(t, c, new(pb.RangeRequest)); took >= time.Second {
+			t.Errorf("long after the congestion, it took %v to leave a dark replica", took)
 		}
 	})
 }

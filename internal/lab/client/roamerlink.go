@@ -185,12 +185,35 @@ func (l *link) probe() {
 		return
 	}
 	l.probing = true
-	r, before := l.roamer, l.conn.heard
+	r, before, began := l.roamer, l.conn.heard, time.Now()
+	over := false
 	silent := func() bool {
-		l.probing = !l.left && !l.heardSince(before)
-		return l.probing
+		if !over && (l.left || l.heardSince(before)) {
+			over, l.probing = true, false
+			if !l.left {
+				r.congestion.NoteAnswer(time.Since(began), r.dialer.idleProbe())
+			}
+		}
+		return !over
 	}
-	l.ping(func(bool, error) {})
+	patience := r.congestion.Patience()
+	var bear func()
+	bear = func() {
+		switch {
+		case !silent():
+		case time.Since(began) < patience:
+			r.loop.Soon(rules.ProbeTick, bear)
+		default:
+			l.pingOrLeave(silent)
+		}
+	}
+	bear()
+}
+
+// pingOrLeave has another link take this one's place, unless the silence ends first.
+func (l *link) pingOrLeave(silent func() bool) {
+	r := l.roamer
+	l.ping(func(bool, error) { silent() })
 	r.loop.Soon(rules.SpareTicks*rules.ProbeTick, func() {
 		if !silent() {
 			return
