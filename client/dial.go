@@ -36,7 +36,7 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 	race := dialRace{pool: p, results: make(chan dialResult), waiting: candidates}
 	var best *link
 	failures := map[string]error{}
-	began, stagger := time.Now(), rules.DialStagger
+	stagger := rules.DialStagger
 	for race.start(ctx, false); race.running > 0; {
 		select {
 		case r := <-race.results:
@@ -63,9 +63,7 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 				race.waiting, race.refused = race.refused, nil
 			}
 			stagger = min(2*stagger, rules.LongestRedial)
-			if time.Since(began) >= p.congestion.Patience() {
-				race.start(ctx, true)
-			}
+			race.start(ctx, true)
 		}
 	}
 	if best != nil {

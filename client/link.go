@@ -228,17 +228,6 @@ func (l *link) watchOver() {
 func (l *link) probe() {
 	before := l.heard.Load()
 	silent := func() bool { return l.heard.Load() == before && l.open.Err() == nil }
-	began, patience := time.Now(), l.pool.congestion.Patience()
-	defer func() {
-		if l.left.Err() == nil {
-			l.pool.congestion.NoteAnswer(time.Since(began)-2*l.roundTrip(), l.pool.config.IdleProbe)
-		}
-	}()
-	for time.Since(began) < patience {
-		if !wait.Sleep(l.open, rules.ProbeTick) || !silent() {
-			return
-		}
-	}
 	answered, cancel := context.WithCancel(l.open)
 	defer cancel()
 	go func() {

@@ -31,7 +31,6 @@ type pool struct {
 	life   context.Context
 	// rounds counts the rounds of dials since a call last succeeded, and links all that have been made.
 	rounds, links atomic.Int32
-	congestion    rules.Congestion
 
 	mu             sync.Mutex
 	endpoints      []*endpoint
@@ -104,7 +103,7 @@ func (p *pool) state() (connected, hasSpare, mayHedge bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	refusedLately := p.vainRounds > 0 && time.Since(p.lastRound) < rules.ShunTime
-	return p.current != nil, p.spare != nil, len(p.endpoints) > 1 && !refusedLately && !p.congestion.Present()
+	return p.current != nil, p.spare != nil, len(p.endpoints) > 1 && !refusedLately
 }
 
 func (p *pool) announce() {

@@ -39,7 +39,6 @@ type roamer struct {
 	vainRounds int // in a row, that made no link
 	lastRound  time.Time
 	links      int // so far
-	congestion rules.Congestion
 
 	slots           rules.Slots
 	hedges, retries rules.Allowance
@@ -118,9 +117,7 @@ func (r *roamer) ready(than *link) *link {
 		failures := max(r.rounds, r.vainRounds)
 		pause := rules.BackOff(failures, rules.FirstRedial, rules.LongestRedial) - time.Since(r.lastRound)
 		r.rounds++
-		r.loop.Soon(pause, func() {
-			(&dialRace{roamer: r, waiting: r.candidates(), began: time.Now(), stagger: rules.DialStagger}).start()
-		})
+		r.loop.Soon(pause, func() { (&dialRace{roamer: r, waiting: r.candidates(), stagger: rules.DialStagger}).start() })
 	}
 	return nil
 }
@@ -255,7 +252,6 @@ type dialRace struct {
 	begun   []*leanConn
 	running int
 	refused int
-	began   time.Time
 	stagger time.Duration
 	best    *link // it answers, but does not serve
 	turn    int   // counts what has happened, so that a timer can tell that it is out of date
@@ -288,15 +284,10 @@ func (d *dialRace) awaitStagger() {
 	}
 	turn := d.turn
 	d.loop.Soon(d.stagger, func() {
-		if d.over || turn != d.turn || len(d.waiting) == 0 {
-			return
+		if !d.over && turn == d.turn && len(d.waiting) > 0 {
+			d.stagger = min(2*d.stagger, rules.LongestRedial)
+			d.start()
 		}
-		d.stagger = min(2*d.stagger, rules.LongestRedial)
-		if time.Since(d.began) < d.congestion.Patience() {
-			d.awaitStagger()
-			return
-		}
-		d.start()
 	})
 }
 

@@ -94,7 +94,7 @@ func (c *roamingCall) hedge(slow *attempt) {
 	}
 	slow.link.conn.Poll() // a real client would have read its reply by now
 	refusedLately := c.vainRounds > 0 && time.Since(c.lastRound) < rules.ShunTime
-	if slow.ended || len(c.places) < 2 || refusedLately || c.congestion.Present() || !c.hedges.Spend() {
+	if slow.ended || len(c.places) < 2 || refusedLately || !c.hedges.Spend() {
 		return
 	}
 	c.keepDeadline()

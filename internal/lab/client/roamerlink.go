@@ -185,35 +185,12 @@ func (l *link) probe() {
 		return
 	}
 	l.probing = true
-	r, before, began := l.roamer, l.conn.heard, time.Now()
-	over := false
+	r, before := l.roamer, l.conn.heard
 	silent := func() bool {
-		if !over && (l.left || l.heardSince(before)) {
-			over, l.probing = true, false
-			if !l.left {
-				r.congestion.NoteAnswer(time.Since(began), r.dialer.idleProbe())
-			}
-		}
-		return !over
+		l.probing = !l.left && !l.heardSince(before)
+		return l.probing
 	}
-	patience := r.congestion.Patience()
-	var bear func()
-	bear = func() {
-		switch {
-		case !silent():
-		case time.Since(began) < patience:
-			r.loop.Soon(rules.ProbeTick, bear)
-		default:
-			l.pingOrLeave(silent)
-		}
-	}
-	bear()
-}
-
-// pingOrLeave has another link take this one's place, unless the silence ends first.
-func (l *link) pingOrLeave(silent func() bool) {
-	r := l.roamer
-	l.ping(func(bool, error) { silent() })
+	l.ping(func(bool, error) {})
 	r.loop.Soon(rules.SpareTicks*rules.ProbeTick, func() {
 		if !silent() {
 			return
