@@ -145,3 +145,98 @@ The questions, written before any machine was borrowed. One machine can only sim
 3. Is our client's storm of dials gone?
 
 That takes five voters of 8 cores in three zones, each with a disk of 250 MB/s, eight machines of 4 cores for the load, and one for the recorders.
+The servers ran 3e941192, with mutual TLS and users. Their hosts kept up to 5 of a voter's 8 cores waiting, and in most runs 2 or 3 of at least one voter's.
+
+### Power cuts and partitions: nothing was lost
+
+A power cut here kills the replica, closes no connection, and drops what its data volume had not synced. The lasting counter was on the root disk, which kept everything. Each start after a cut had a new boot ID and an empty runtime directory.
+Both fleets had real values. Beside the benchmark's own checks, `torture record` ran at 300 requests a second.
+A third client wrote values that differ by a few bytes, with a new key in each transaction, and afterwards looked for every acknowledged one in each replica's own file.
+
+| | Kubernetes, 100,000 machines, 325 s | `direct-cached`, 100,000 machines, 185 s |
+|---|---|---|
+| Answers that the benchmark checked | 34 million, none wrong | 15 million, none wrong |
+| The recorded history | Passed, with 10 swaps | Passed, with 7 swaps |
+| Acknowledged writes found in all five | 121,130 of 121,130 | 67,906 of 67,906 |
+| Leases lost | The fleet has none | None of 100,000 |
+| Hashes of the whole state, at rest | Equal | Equal |
+| Disks quarantined | None, in 19 starts after a cut | None, in 11 |
+
+How long the third client got no acknowledgement, from any replica:
+
+| Fault | Kubernetes | `direct-cached` |
+|---|---|---|
+| Power of the leader | 298 ms | 392 ms |
+| Power of two followers | Under 200 ms | Under 200 ms |
+| Power of a voter in its swap: in the transfer, and just after the commit or the publication | Under 200 ms | Under 200 ms |
+| The leader cut off from its peers | 348 ms | 606 ms |
+| The leader mute; deaf | 298; 582 ms | 432 ms; not run |
+| The leader's zone cut off from all, and then its power | 305 ms | 483 ms |
+| Power of all five. In the Kubernetes fleet twice, each time with one in a transfer | 6.5 and 7.8 s after their start | 5.2 s, of which they were down for over 3 |
+
+After a cut of all five, a leader was elected within about a second. The rest of the wait was while each read its cold file, which took 8 or 9 s for 2 GB.
+Neither run is a held one. Observers' events were up to 28 s late, and 24,620 of our client's 3.4 million calls failed, nearly all since no replica answered within their 5 s.
+The second run's load had the patient client that is described below. No disk was rolled back, and no counter lost a write, so those rules were only shown not to misfire.
+
+### The link, and what it allows
+
+One TCP stream carried 152 to 197 MB/s, and four 215. Of small packets, 174,000 a second arrived between one pair of machines, and 81,000 between another. The disks took 258 MB/s, and 0.4 to 1.7 ms a sync.
+
+The costs are the leader's, in steady traffic. Each bound divides the lower figure for the link, or the disk's, by a cost. Costs that were taken at 25,000 machines are on the high side, since less is batched.
+
+| Fleet, and where measured | For each machine, a second: bytes sent; packets the busier way; bytes to disk | Machines allowed by bytes; packets; disk |
+|---|---|---|
+| Direct, like etcd's, 100,000 | 210; 0.35; 120 | 720,000; 230,000; 2 million |
+| `direct-cached`, 150,000 | 150; 0.22; 120 | 1 million; 370,000; 2 million |
+| Proxied, 25,000 | 1,000; 0.68; 520 | 150,000; 120,000; 480,000 |
+| Kubernetes, 25,000 | 1,240; 0.36; 760 | 120,000; 225,000; 330,000 |
+
+Bursts bind sooner than those means. [A returning replica's observer](#a-third-time-the-tunnels-or-the-server) limits the Kubernetes fleet to 45,000 to 60,000.
+The direct fleet's broadcast is a packet for each connection every 2 s, and reads queue behind it. For 99% of them to take under 50 ms, it must leave within 70 ms.
+That allows 5,700 to 12,000 connections a voter, and so **79,000 to 170,000 machines,** at the fleet's 0.36 connections a machine.
+
+### The swap
+
+A follower was frozen for 10 s. Each row is one run, with encrypted values. A fleet with `--size` has less data and fewer connections too.
+
+| Fleet | Machines | Connections | Read p99, steady; from the return on | Catch-up | Held |
+|---|---|---|---|---|---|
+| Direct, like etcd's, `--size 0.1` | 25,000 | 9,000 | 49; 50 ms | 0.9 s | **Yes,** with 0.99% of the reads late |
+| Direct, like etcd's | 100,000 | 90,000 | 172; 950 ms | 13.7 s | No. Writes and events were late too |
+| `direct-cached`, `--size 0.1` | 25,000 | 9,000 | 37; 29 ms | 1.0 s | **Yes** |
+| `direct-cached`, `--size 0.2` | 50,000 | 18,000 | 129; 86 ms | 1.6 s | No, by that gate alone |
+| `direct-cached` | 150,000 | 54,000 | 205; 270 ms | 10.3 s | No. Write p99 was 336 ms and the longest read 2.1 s. None of 1.1 million calls failed |
+| Proxied, `--size 0.1` | 25,000 | 100 | 66; 82 ms | 1.5 s | No, by that gate alone |
+| Kubernetes | 25,000 | 45 | 52; 56 ms | 8.8 s | No, by that gate alone |
+
+No answer was wrong, and no lease was lost. Four more runs of the last two fleets never began, since my timetable left them too little time to connect.
+
+**So the target of 150,000 machines with our client, or 80% of the bound, is missed:** 25,000 is under a third of the lowest bound.
+The median read took 9 to 14 ms even at 25,000 machines, with no voter 3 cores busy, where two idle round trips take 4. Broadcasts left at 15,000 to 23,000 packets a second, far under the link's figure.
+The waiting cores are the likely cause of both. I did not separate them from the tunnels and the server.
+
+### The storm of dials is not gone
+
+The run that collapsed the last time was repeated: the direct fleet with lean copies of our client and no cached reads, at 150,000 machines and 90,000 connections.
+That is 95% of the voters' open files, so four of them have no room for the fifth's clients.
+
+The earlier fix bounds the dials for hedges at replicas that refuse. It does nothing when every replica is slow: each silence of 400 ms starts a round of dials, and the new connection is as slow as the old.
+On a virtual clock, with all replies 1 s late, 60 reads made about 125 dials.
+
+68a163ef tried a cure. A client whose suspect replica spoke again before any other had answered took that for congestion. For 30 s it then hedged nothing, and waited 4 s longer before a probe or a further dial. The same 60 reads made at most 5 dials.
+
+| Client | Fault | What happened | Dials for each client | Leases that ended |
+|---|---|---|---|---|
+| 3e941192 | Swap | Collapsed in the first 3 s, before the fault, and did not recover | 30 in 74 s, at one load machine | 31,166 of 150,000, in up to 123 s |
+| Patient | Swap | Steady read p99 of 426 ms. Collapsed at the fault, and recovered 55 s after its end, once two of the eight load machines had given up | 16 in 84 s, at one | 385 at five load machines. I stopped the other three |
+| Patient | None | Collapsed after 7 s, when a host began to keep 4 or 5 of a voter's cores waiting, and did not recover | 13 in 73 s | 3,287 |
+
+No answer was wrong. In the first two collapses the load's machines were nearly full. In all three, TCP sent thousands of packets a second again. Keep-alives took up to a minute or more, but I did not show that those of the lost leases never reached a replica.
+
+The cure halved the dials and did not end the collapse. It also let a dark replica keep a client for 5 s, where the manual promises one. So f830dab2 took it out, and the storm is a [known issue](../../docs/known-issues.md).
+
+What is left to learn:
+
+- **Whose dials remain.** I suspect those of clients whose replica really is silent, and which find the others full. They try again every 3 s.
+- **How much is the client's doing.** Clients like etcd's did not collapse at 100,000 machines here, or at 150,000 the last time, but were not run at 150,000 on these machines. With 54,000 connections and cached reads, ours rode out a swap and every fault above.
+- **Whether real machines would collapse so.** Here 11,250 clients share four cores and one tunnel, so each one's handshakes slow the others' keep-alives.

@@ -73,6 +73,7 @@ So **400,000 was held in one run of two,** and 500,000 on half of the cores is o
 
 - **A fleet that is slowed for some seconds may stay slow.** In the first run, nearly all writes were late from 38 s on, 17 s after the return, and the replica took 49 s to catch up. The generator rose from about 6 cores to 8.5, which suggests dials again. That run's counts were not kept, so the cause is not known.
   The spread only delays a hedge's dial, and a stall of over 2 s still makes every client dial. A replica could tell its clients that the whole cluster is slow.
+  It [happened again on separate machines](../../measurements/fleets-on-separate-machines.md#the-storm-of-dials-is-not-gone), where more patience after a false alarm was tried, and was not enough.
 - **The crowd's dials.** After the killed leader, 15,383 dials waited up to 1.5 s for the generator, which is what the late reads look like. Real clients would not wait so. The servers' own share of a crowd has not been separated from it.
 - **Open files.** Six replicas have room for 114,000 connections. Clients do not go back to a restarted replica soon enough, so by the third drain the others are probably full. `swapline drain` then got an EOF from `/drain`, as a full replica would give. The replica's log was not kept.
   A replica with a limit of 200 files does close the command's connection so. The command now names that cause, and the way out: `prlimit`, which needs no restart. Places kept for operators were not built, since a replica closes a connection before it knows whose it is, and a fleet would take them.
