@@ -284,12 +284,20 @@ func (c *leanConn) fail(cause error) {
 		c.handshake.stop()
 	}
 	c.greet(c.err)
-	c.loop.remove(c)
-	c.socket.close()
+	if errors.Is(cause, errSilent) { // thousands fail together, and their calls are more pressing than their sockets
+		c.loop.After(0, c.release)
+	} else {
+		c.release()
+	}
 	if c.onFail != nil {
 		c.onFail()
 	}
 	for _, s := range c.streams.all() {
 		s.end(c.err)
 	}
+}
+
+func (c *leanConn) release() {
+	c.loop.remove(c)
+	c.socket.close()
 }
