@@ -42,6 +42,7 @@ The direct fleet's other rolling restart was its machine's first run. It was 5 s
 
 I guessed that the generator's dials were starving its retries, and had them wait while any timer was late. The retries were then 4.1 s late, and the recovery slower, so that was dropped.
 [Separate machines](fleets-on-separate-machines.md#a-fourth-time-the-direct-fleet-with-processors-enough-for-its-load) gave the load its cores, but their links gave way. So it is not shown that the servers would hold these two faults.
+[A later study](../decisions/failover/the-direct-fleet-in-a-failure.md) found the causes.
 
 ## A disk that stalls for 10 s
 

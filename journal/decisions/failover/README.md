@@ -13,3 +13,4 @@ Elections, health, links between peers, and restarts.
 | [after-a-power-cut](after-a-power-cut.md) | Why a fleet's reads waited seconds after a power cut, and what is left | current |
 | [one-route-one-verdict](one-route-one-verdict.md) | Relays for every call, one table of what a replica does with a call, and five ways to lose a short lease | current |
 | [the-first-seconds](the-first-seconds.md) | Just after a start: page faults on a cold file, a leader that is soon back, and a crowd that reconnects | current |
+| [the-direct-fleet-in-a-failure](the-direct-fleet-in-a-failure.md) | Handshakes that a drained replica wasted, and a load that sent its retries last | current |
