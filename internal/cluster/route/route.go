@@ -45,8 +45,9 @@ type Table struct {
 
 type entry struct {
 	route Route
-	// led is when there last was a leader, if there is none now.
+	// led is when there last was a leader, and lost is that leader, if there is none now.
 	led      time.Time
+	lost     uint64
 	validity context.Context
 	expire   context.CancelFunc
 }
@@ -68,6 +69,14 @@ func (t *Table) Get() (Route, context.Context) {
 func (t *Table) LeaderlessFor() time.Duration {
 	if e := t.current.Load(); e.route.Leader == 0 {
 		return time.Since(e.led)
+	}
+	return 0
+}
+
+// LostLeader returns the last leader while there is none, and otherwise zero.
+func (t *Table) LostLeader() uint64 {
+	if e := t.current.Load(); e.route.Leader == 0 {
+		return e.lost
 	}
 	return 0
 }
@@ -94,9 +103,12 @@ func (t *Table) Set(r Route) {
 
 func (t *Table) store(r Route) {
 	validity, expire := context.WithCancel(context.Background())
-	led := time.Now()
-	if old := t.current.Load(); old != nil && old.route.Leader == 0 {
-		led = old.led
+	next := &entry{route: r, led: time.Now(), validity: validity, expire: expire}
+	if old := t.current.Load(); old != nil {
+		next.lost = old.route.Leader
+		if old.route.Leader == 0 {
+			next.led, next.lost = old.led, old.lost
+		}
 	}
-	t.current.Store(&entry{r, led, validity, expire})
+	t.current.Store(next)
 }

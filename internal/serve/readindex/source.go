@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -134,7 +135,12 @@ func (s *Source) forks() *fork.Examiner {
 
 // Helper takes the helpers in turn, and the way to the leader as the last resort.
 func (s *Source) Helper(turn uint64, hop int) (peer.Address, bool) {
-	if helpers := s.Health.Helpers(turn); hop < min(len(helpers), read.MaxHops-1) {
+	helpers := s.Health.Helpers(turn)
+	// A leader that has gone silent passes for a fit follower until its last report is too old.
+	if lost := s.Routes.LostLeader(); lost != 0 && len(helpers) > 1 {
+		helpers = slices.DeleteFunc(helpers, func(helper peer.Address) bool { return helper.Member == lost })
+	}
+	if hop < min(len(helpers), read.MaxHops-1) {
 		return helpers[hop], true
 	}
 	way, _ := s.Routes.Get()

@@ -46,7 +46,8 @@ func (b *Borrower) Transferring() bool { return b.Store.Receiver.Progress().Acti
 
 func (b *Borrower) UseLine(ctx context.Context, to watch.Peer, exchange func(watch.Line) error) error {
 	hop := 0
-	if to.Upstream {
+	// A leader that only a relay reaches would keep the watchers waiting for lineSilence.
+	if to.Upstream && b.Verdict().Reason != health.Relayed {
 		hop = read.MaxHops - 1
 	}
 	lender, ok := b.Helper(to.Turn, hop)

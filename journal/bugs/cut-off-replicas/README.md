@@ -35,3 +35,4 @@
 | [deposed-leader-leaves-writes-in-doubt](deposed-leader-leaves-writes-in-doubt.md) | A deposed leader that swapped in a file left its own writes in doubt | fixed |
 | [short-lease-lost-behind-two-endpoints](short-lease-lost-behind-two-endpoints.md) | A lease of 3 s is lost when two of its endpoints are cut off | open |
 | [own-client-returns-to-a-cut-off-replica](own-client-returns-to-a-cut-off-replica.md) | Swapline's client took its watches back to a replica that was cut off | fixed |
+| [watchers-wait-for-a-leader-out-of-reach](watchers-wait-for-a-leader-out-of-reach.md) | Watchers waited for a leader that their voter could not reach | fixed |
