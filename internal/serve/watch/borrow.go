@@ -3,10 +3,8 @@ package watch
 import (
 	"errors"
 	"math"
-	"sync/atomic"
 	"time"
 
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -15,9 +13,6 @@ import (
 // until an excerpt or the file reaches it. Streams notice nothing.
 //
 // Excerpts go on the shelf, and are fetched only as fast as watchers use them.
-
-// excerptsAhead may be waiting for their first use before the lender has to.
-const excerptsAhead = 8
 
 // A loan is one round of borrowing.
 type loan struct {
@@ -95,7 +90,7 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 		defer asked.file.Release()
 		asked.Want.Holds = asked.file.Mark().Revision
 	}
-	ahead := readAhead{hub: h, began: time.Now(), between: between, used: wait.NewSignal()}
+	ahead := readAhead{hub: h, began: time.Now(), between: between, moved: wait.NewSignal()}
 	rule := func(r ruling) {
 		h.inbox.post(func() { h.accept(asked.Claims, r) })
 		h.noteFloor(r.Floor)
@@ -123,52 +118,6 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	}
 	l.more, l.err = l.more || o.more, errors.Join(l.err, refusal, err)
 	return o
-}
-
-// A readAhead keeps one request a few excerpts ahead of the watchers that it serves.
-type readAhead struct {
-	hub     *Hub
-	began   time.Time
-	between func()
-	unused  atomic.Int32 // excerpts that no watcher has reached
-	used    wait.Signal
-}
-
-func (r *readAhead) count(x *excerpt) {
-	r.unused.Add(1)
-	x.onUse = func() { r.unused.Add(-1); r.used.Raise() }
-}
-
-// awaitRoom reports whether a request that has brought the revisions [from, end) should go on.
-// It is given up only while its watchers wait for their clients.
-func (r *readAhead) awaitRoom(from, end int64) bool {
-	h := r.hub
-	for idleSince := time.Now(); ; {
-		if r.between(); r.unused.Load() < excerptsAhead {
-			return true
-		}
-		if time.Since(r.began) >= requestTurn {
-			giveUp := true
-			h.await(func() {
-				_, parked := h.wantParked(0)()
-				othersWait := parked || len(h.doubted) > 0 // their claims go with the next request
-				giveUp = r.unused.Load() >= excerptsAhead && !h.isReading(from, end) && (othersWait || time.Since(idleSince) >= requestTurn)
-			})
-			if giveUp {
-				return false
-			}
-		}
-		select {
-		case <-r.used:
-		case <-time.After(headTurn):
-		}
-	}
-}
-
-// isReading reports whether a watcher is ready for a revision in [from, end) that is on the shelf.
-func (h *Hub) isReading(from, end int64) bool {
-	next, _ := h.lowestReadable(from, backend.Mark{})
-	return next < end || h.hasCurrent() && from <= h.current.next && h.current.next < end && h.shelf.at(h.current.next) != nil
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.

@@ -37,7 +37,7 @@ type excerpt struct {
 
 	// Owned by the hub's goroutine, once the excerpt is on the shelf.
 	touched time.Time
-	onUse   func() // nil once it has been called
+	onReach func(used bool) // tells its request of the first use, or that there will be none; nil after that
 }
 
 // A lentEvent says where an event's parts lie in the frame. It holds no pointer, for the collector's sake.

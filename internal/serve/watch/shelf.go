@@ -67,11 +67,12 @@ func (s *shelf) tidy(useless func(*excerpt) bool) {
 		bytes += cap(x.frame().bytes)
 	}
 	s.excerpts = slices.DeleteFunc(s.excerpts, func(x *excerpt) bool {
-		surplus := count > shelfExcerpts || bytes > s.limit && x.onUse == nil
+		surplus := count > shelfExcerpts || bytes > s.limit && x.onReach == nil
 		if x.isLarge() && x.isHeld() || !surplus && !useless(x) && time.Since(x.touched) < shelfLife {
 			return false
 		}
 		bytes, count = bytes-cap(x.frame().bytes), count-1
+		x.reach(false)
 		x.release()
 		return true
 	})
@@ -88,11 +89,16 @@ func (s *shelf) clear() {
 	s.reminder.Stop()
 }
 
-// use lets the excerpt's loan fetch another.
 func (x *excerpt) use() {
-	if x.touched = time.Now(); x.onUse != nil {
-		x.onUse()
-		x.onUse = nil
+	x.touched = time.Now()
+	x.reach(true)
+}
+
+// reach lets the excerpt's request fetch another.
+func (x *excerpt) reach(used bool) {
+	if x.onReach != nil {
+		x.onReach(used)
+		x.onReach = nil
 	}
 }
 
