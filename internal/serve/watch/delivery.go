@@ -134,6 +134,7 @@ func (d *delivery) give(f *feed, event state.Event) {
 	case d.sendsInPlace(f):
 		c, encoded := d.lent.encoded(d.place, f.group.prevKV)
 		f.add(d.revision, c, encoded)
+		f.inPlace = true
 		d.bulky = d.bulky || f.bytes >= feedBytes
 		return
 	case d.encode(t, f, event):
@@ -211,7 +212,7 @@ func (d *delivery) shares(g *group) bool {
 
 // handOut queues the feeds, which have every event before end, and moves the cohort there.
 func (d *delivery) handOut(end int64) {
-	blank := handout{hub: d.hub, through: end - 1}
+	blank := handout{hub: d.hub, through: end - 1, lent: d.paced && d.inPlace && d.hub.shelf.hasRoomToSpare()}
 	if d.cohort == d.hub.current {
 		blank.headBefore = d.hub.head()
 	}

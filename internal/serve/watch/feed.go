@@ -14,6 +14,7 @@ import (
 type feed struct {
 	group   *group
 	ofCrowd bool
+	inPlace bool // some of its events are in a peer's excerpt
 	runs    []run
 	tail    *tail // the rest of the last revision, if there was no room for it
 	bytes   int

@@ -13,6 +13,7 @@ type handout struct {
 	headBefore int64
 	prompt     bool // they are not those of crowds
 	early      bool // they are a preview's
+	lent       bool // they are a peer's backlog, of which streams may keep much
 
 	streams   []*Stream // each has a portion
 	stopped   []stop
@@ -46,7 +47,7 @@ func (o *handout) share(f *feed, members []*watcher) {
 		if first == len(f.runs) || o.early && !w.stream.mayPreview() {
 			continue
 		}
-		to := o.portionOf(w.stream)
+		to := o.portionOf(w.stream, f)
 		past := len(f.runs)
 		if p != nil && p.first == first && p == to.last {
 			past = p.past
@@ -83,8 +84,9 @@ func (o *handout) share(f *feed, members []*watcher) {
 	p.seal()
 }
 
-func (o *handout) portionOf(s *Stream) *portion {
+func (o *handout) portionOf(s *Stream, first *feed) *portion {
 	if s.portion.messages == nil {
+		o.chooseDepth(&s.out, first)
 		s.portion = portion{messages: newMessages(), room: s.out.room()}
 		o.streams = append(o.streams, s)
 		if o.headBefore != 0 {
@@ -92,6 +94,16 @@ func (o *handout) portionOf(s *Stream) *portion {
 		}
 	}
 	return &s.portion
+}
+
+// chooseDepth deepens an outbox that is fed from the shelf, until it gets events from anywhere else.
+func (o *handout) chooseDepth(out *outbox, f *feed) {
+	switch {
+	case o.lent && f.inPlace:
+		out.deep.Store(true)
+	case !o.lent && out.deep.Load():
+		out.deep.Store(false)
+	}
 }
 
 // send gives each stream its portion, and has the watchers that lacked room wait for some.

@@ -61,6 +61,7 @@ func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) b
 func takeExcerpts(line Line, asked request, take func(*excerpt) bool) error {
 	resolving := resolutions{view: asked.file}
 	defer resolving.wait()
+	mostPending := countReaders() * stretchesEach // as at the lender, so that a slow one does not stop the line
 	for want := asked.Want; ; {
 		x, err := readExcerpt(line, want)
 		if err != nil {
@@ -72,7 +73,7 @@ func takeExcerpts(line Line, asked request, take func(*excerpt) bool) error {
 		if last {
 			return resolving.handOver(0, take)
 		}
-		if err := resolving.handOver(countReaders(), take); err != nil {
+		if err := resolving.handOver(mostPending, take); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,10 @@ const (
 	sharedBytes = 32 << 20
 )
 
+// backlogBytes takes the place of streamBytes while a stream is sent a peer's backlog straight from the shelf. A quick
+// client takes streamBytes in a millisecond, which is less than the hub may wait for a processor.
+const backlogBytes = 8 << 20
+
 // In the same way it may always be owed ownRequests replies, and up to maxUnsent while there is room.
 const (
 	ownRequests = ownBytes / controlBytes
@@ -35,6 +39,7 @@ type outbox struct {
 	tails   *tails
 	senders *senders
 	stalled atomic.Bool // a watcher is waiting for room
+	deep    atomic.Bool // it may queue backlogBytes
 	onRoom  func()      // called once after each stall; must not block
 	closed  atomic.Bool
 	// asked counts the requests whose replies have not been sent, and answered is raised as it falls.
@@ -48,11 +53,18 @@ type outbox struct {
 	emptied sync.Cond
 }
 
+func (o *outbox) limit() int {
+	if o.deep.Load() {
+		return backlogBytes
+	}
+	return streamBytes
+}
+
 // room returns how many more bytes may be queued. It leaves enough for the chunk that goes over.
 func (o *outbox) room() int {
 	queued := int(o.bytes.Load())
 	if o.ledger.hasRoom() {
-		return streamBytes - chunkBytes - queued
+		return o.limit() - chunkBytes - queued
 	}
 	return ownBytes - queued
 }
@@ -65,7 +77,7 @@ func (o *outbox) awaitRoom() {
 
 // reportRoom waits for half the room, which keeps each read of the file worth its while.
 func (o *outbox) reportRoom() {
-	if o.stalled.Load() && o.bytes.Load() < streamBytes/2 && o.room() > 0 && o.stalled.Swap(false) {
+	if o.stalled.Load() && int(o.bytes.Load()) < o.limit()/2 && o.room() > 0 && o.stalled.Swap(false) {
 		o.onRoom()
 	}
 }
