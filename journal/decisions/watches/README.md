@@ -6,6 +6,7 @@ Delivering events to many watchers, also at a lagging replica.
 |---|---|---|
 | [lagging-watchers](lagging-watchers.md) | Borrowing events from a peer, against moving them or waiting | current |
 | [the-return](the-return.md) | Making up a returning replica's missed events: the shelf, and a lender on several cores | current |
+| [a-read-ahead-that-leaked](a-read-ahead-that-leaked.md) | Why a backlog was slow with real values: excerpts that the log overtook, and buffers of a millisecond | current |
 | [one-large-backlog](one-large-backlog.md) | Why one watcher of everything was late after a return: the load generator, and then the line. Referrals | current |
 | [watch-design](watch-design.md) | One cursor for each watcher, and one goroutine for them all | replaced in part |
 | [watch-groups](watch-groups.md) | Groups of like watchers, a few senders and turns for requests, in place of a sharded hub | current |

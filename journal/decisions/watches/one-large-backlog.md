@@ -1,6 +1,6 @@
 # One watcher's backlog: who was the limit
 
-**Status:** current.
+**Status:** current. [A later trace](a-read-ahead-that-leaked.md) found why real values gained nothing, and kept a larger outbox.
 
 At 250,000 machines the Kubernetes fleet failed its gate on watch delay after every return, at 1.3 to 2 s against 1 s.
 The returning replica owes one stream about 300,000 events with previous values, or 560 MB, and sent them at about 375 MB/s. A larger outbox and moving the stream had not helped.
