@@ -29,7 +29,8 @@ func TestStreamQueuesMoreOnlyWhileItIsFedFromTheShelf(t *testing.T) {
 			w.Do(put("a", strings.Repeat("v", chunkBytes/2)))
 			w.level(w.local)
 		}
-		if w.settle(); c.out.bytes.Load() > streamBytes+2*chunkBytes {
+		w.settle()
+		if c.out.bytes.Load() > streamBytes+2*chunkBytes {
 			w.t.Errorf("%d bytes of later events are queued, want about %d", c.out.bytes.Load(), streamBytes)
 		}
 	})

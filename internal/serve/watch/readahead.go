@@ -43,7 +43,7 @@ func (r *readAhead) count(x *excerpt) {
 func (r *readAhead) hasRoom() bool { return r.brought-r.reached.Load() < excerptsAhead }
 
 // awaitRoom reports whether a request that has brought the revisions [from, end) should go on.
-// It is given up only while its watchers wait for their clients, or if it has had its turn and brings what nobody needs.
+// Once it has had its turn, it is given up if nobody needs what it brings, or its watchers wait for their clients.
 func (r *readAhead) awaitRoom(from, end int64) bool {
 	h := r.hub
 	for idleSince := time.Now(); ; {
@@ -76,5 +76,8 @@ func (r *readAhead) awaitRoom(from, end int64) bool {
 // isReading reports whether a watcher is ready for a revision in [from, end) that is on the shelf.
 func (h *Hub) isReading(from, end int64) bool {
 	next, _ := h.lowestReadable(from, backend.Mark{})
-	return next < end || h.hasCurrent() && from <= h.current.next && h.current.next < end && h.shelf.at(h.current.next) != nil
+	if next < end {
+		return true
+	}
+	return h.hasCurrent() && from <= h.current.next && h.current.next < end && h.shelf.at(h.current.next) != nil
 }

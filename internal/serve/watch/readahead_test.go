@@ -27,7 +27,7 @@ func (w *world) overtakeRequest(events int, delay time.Duration) (_ *client, res
 
 func (w *world) countBorrowed() int { return int(testutil.ToFloat64(w.hub.metrics.borrowed)) }
 
-// leadAfter returns how many events a request brings, past those that the log has overtaken, for a client that then rests.
+// leadAfter returns how many events a request brings, past those that the log overtook, for a client that rests.
 // While another client is stuck, the shelf keeps the excerpts that were overtaken.
 func leadAfter(t *testing.T, overtaken int, besideStuck bool) (lead int) {
 	inWorld(t, func(w *world) {

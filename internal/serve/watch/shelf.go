@@ -29,7 +29,7 @@ func (s *shelf) init(pool *memory.Pool, needsPrevious func() bool, remind func()
 // hasRoom reports whether streams may keep more excerpts in memory. Any goroutine may ask.
 func (s *shelf) hasRoom() bool { return s.ledger.isUnder(crowdBytes) }
 
-// hasRoomToSpare reports whether they may also keep many each. Clients that have stopped reading then leave half for the others.
+// hasRoomToSpare reports whether they may also keep many each. Clients that stop reading leave half for the others.
 func (s *shelf) hasRoomToSpare() bool { return s.ledger.isUnder(crowdBytes / 2) }
 
 func (s *shelf) usable(yield func(*excerpt) bool) {
