@@ -39,12 +39,12 @@ func (r role) fanOut() int {
 	return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), most)
 }
 
-// appointments spaces out the replicas that will ask for a file again.
+// appointments spaces out the replicas that were declined, and will ask again.
 type appointments struct{ last time.Time }
 
 // next gives out the first free one, as the wait until then.
-func (a *appointments) next(now time.Time) time.Duration {
-	wait := min(max(a.last.Sub(now), 0)+appointmentGap, lastAppointment)
+func (a *appointments) next(now time.Time, gap time.Duration) time.Duration {
+	wait := min(max(a.last.Sub(now), 0)+gap, lastAppointment)
 	a.last = now.Add(wait)
 	return wait
 }

@@ -34,7 +34,7 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	full := len(s.partial) >= min(partialPerCore*cores.Most(), mostPartial) && !slices.ContainsFunc(s.partial, func(d *downstream) bool { return d.id == id })
 	if full || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
-			reply.Appointment = s.appointments.next(time.Now())
+			reply.Appointment = s.forFiles.next(time.Now(), fileGap)
 		}
 		return nil, reply
 	}
