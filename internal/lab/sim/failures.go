@@ -39,9 +39,22 @@ var fleetFailures = []torture.Fault{
 func failure(name string, tell func(scene)) torture.Fault {
 	return torture.Fault{Name: name, VotersOnly: true, Alone: true, Run: story(func(s scene) {
 		s.awaitProven(s.voters()...)
+		s.awaitUpstreams()
 		s.requireAllServe()
 		tell(s)
 	})}
+}
+
+// awaitUpstreams waits until each read replica has one. After a fault it may still be searching, and yet serve.
+func (o operator) awaitUpstreams() {
+	for _, m := range o.machines[o.Voters:] {
+		o.await(m, "find an upstream", func(ctx context.Context) error {
+			if metrics, err := m.Metrics(ctx); metrics["swapline_tree_depth"] == 0 {
+				return errors.Join(errors.New("it has none"), err)
+			}
+			return nil
+		})
+	}
 }
 
 func isFailure(name string) bool {

@@ -136,6 +136,7 @@ func (s scene) giveBack(heir *machine) {
 	}
 	s.awaitReadReplica(s.victim, s.write(heir))
 	s.replace(s.others[0], heir, s.victim)
+	s.victim.wasHeir = true
 	s.awaitReadReplica(heir, s.write(s.victim))
 	s.cutPower(heir)
 	s.awaitProven(s.victim)
