@@ -55,6 +55,7 @@ type tortureRun struct {
 	Secure          bool          `help:"Use TLS for clients and peers, and turn authentication on."`
 	Together        bool          `help:"Add quotas, holds, transactions of every shape, the operator's commands, backups, and an archive on the first read replica. Each replica gets settings of its own."`
 	Client          bool          `help:"Also send requests through package client, and through a proxy."`
+	Replacements    bool          `help:"Also give voters' places to a read replica, by command and as a spare."`
 	Faults          []string      `help:"Kinds of fault to use. Default: all that this build has. An unknown name lists them."`
 	Rest            time.Duration `help:"Pause up to this much longer between faults, so that replicas also reach a steady state."`
 	Runs            int           `default:"1" help:"How many clusters to run, each with the next seed."`
@@ -70,6 +71,7 @@ func (c *tortureRun) Run(ctx context.Context) error {
 		Secure: c.Secure, Together: c.Together, Faults: c.Faults, Duration: c.Duration, Rest: c.Rest,
 	}
 	options.PartialReplicas, options.Roaming = max(c.PartialReplicas, 0), c.Client
+	options.Replacements = c.Replacements
 	if len(c.Server) == 0 {
 		self, err := os.Executable()
 		if err != nil {

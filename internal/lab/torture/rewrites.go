@@ -11,7 +11,7 @@ import (
 
 // sendRewrites gives the mix's keys runs of values that resemble each other, as a controller does. The store sends
 // and keeps those as differences, which the mix then reads, watches, replaces and compacts.
-func (w *Workload) sendRewrites(random *rand.Rand) {
+func (w *Workload) sendRewrites(to []*replica, random *rand.Rand) {
 	for sleep(w.clients.ctx, between(random, 0, time.Second)) {
 		key := w.keyAt(random.IntN(groups), random.IntN(keysPerGroup))
 		// Each part stays until it is drawn again.
@@ -21,7 +21,7 @@ func (w *Workload) sendRewrites(random *rand.Rand) {
 			if random.IntN(5) == 0 {
 				parts[random.IntN(len(parts))] = random.Uint64()
 			}
-			seen = w.rewrite(key, w.document(parts), seen, random)
+			seen = w.rewrite(to, key, w.document(parts), seen, random)
 		}
 	}
 }
@@ -39,7 +39,7 @@ func (w *Workload) document(parts []uint64) (value []byte) {
 }
 
 // rewrite swaps a value in, or just puts it if seen is zero. It returns the key's revision, as far as it knows that.
-func (w *Workload) rewrite(key history.Span, value []byte, seen int64, random *rand.Rand) int64 {
+func (w *Workload) rewrite(to []*replica, key history.Span, value []byte, seen int64, random *rand.Rand) int64 {
 	digest := history.Digest(value)
 	req := &request{values: map[string][]byte{digest: value}}
 	req.Then = []history.Op{{Verb: history.Put, Span: key, Value: digest, Bare: random.IntN(2) == 0}}
@@ -47,7 +47,7 @@ func (w *Workload) rewrite(key history.Span, value []byte, seen int64, random *r
 		req.If = []history.Compare{{Key: key.Key, Mod: seen}}
 		req.Else = []history.Op{get(key)}
 	}
-	record := w.do(pick(random, w.replicas), req)
+	record := w.do(pick(random, to), req)
 	if record.Outcome != history.OK || record.Txn.Failed {
 		return 0
 	}

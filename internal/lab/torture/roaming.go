@@ -30,7 +30,7 @@ type Roamer struct {
 	LogsIn bool
 }
 
-func (w *Workload) startRoamers() {
+func (w *Workload) startRoamers() (started []*replica) {
 	stream := uint64(roamerStream)
 	employ := func(c *crew, job func(*rand.Rand)) {
 		stream++
@@ -46,7 +46,12 @@ func (w *Workload) startRoamers() {
 		employ(&w.clients, func(random *rand.Rand) { w.sendRequests(r, random) })
 		employ(&w.watchers, func(random *rand.Rand) { w.keepWatching(r, random) })
 		employ(&w.clients, func(random *rand.Rand) { w.holdLeases(leaseHolders+i, []*replica{r}, random) })
+		if w.load.TxnOps > 0 { // with all features together, differences are repeated too
+			employ(&w.clients, func(random *rand.Rand) { w.sendRewrites([]*replica{r}, random) })
+		}
+		started = append(started, r)
 	}
+	return started
 }
 
 // startRoaming returns a client of a cluster, and a connection through a proxy. Both end with ctx.

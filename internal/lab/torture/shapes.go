@@ -14,7 +14,7 @@ import (
 const shapeKeys = 600
 
 // sendShapes sends the transactions that the mix has none of: wide, nested, with counts, and with no previous values.
-func (w *Workload) sendShapes(random *rand.Rand) {
+func (w *Workload) sendShapes(to []*replica, random *rand.Rand) {
 	for sleep(w.clients.ctx, between(random, 0, time.Second)) {
 		req := &request{values: map[string][]byte{}, nesting: pick(random, []int{0, 0, 0, 1, 5})}
 		// Nested transactions get only what their parents leave of the limit.
@@ -23,8 +23,10 @@ func (w *Workload) sendShapes(random *rand.Rand) {
 			req.If = []history.Compare{{Key: w.shapeKey(random.IntN(shapeKeys))}}
 			req.Else = w.drawBranch(req, most, random)
 		}
-		req.Anonymous = w.drawAnonymous(random)
-		w.do(pick(random, w.replicas), req)
+		anonymous, r := w.drawAnonymous(random), pick(random, to)
+		// A write with no token stays unknown after a fault, since its repeat is refused.
+		req.Anonymous = anonymous && r.index < history.FirstRoamer
+		w.do(r, req)
 	}
 }
 

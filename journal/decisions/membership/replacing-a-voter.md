@@ -45,5 +45,5 @@ The last three were found by a model-run test of the first version, 47c3dcf2, by
 ## Checks
 
 The model of rollbacks already had any change of voters at any time, which covers a spare's. It gained the step in which a replaced voter gives way, and a planted bug that skips the test.
-Of its two larger scenarios, one held in 1.6 million states, and the other was stopped after 200 s.
-The simulator has three faults and eighteen fixed stories. `swapline torture` has none: its rig and checker take each node's role as fixed. A test on processes runs its load through a replacement instead.
+Of its two larger scenarios, one held in 1.6 million states, and the other in 54 million.
+The simulator has three faults and eighteen fixed stories. `swapline torture --replacements` has [two](../../reviews/features-drawn-together.md), which are run by hand. A test on processes runs its load through a replacement.
