@@ -40,6 +40,7 @@ func failure(name string, tell func(scene)) torture.Fault {
 	return torture.Fault{Name: name, VotersOnly: true, Alone: true, Run: story(func(s scene) {
 		s.awaitProven(s.voters()...)
 		s.awaitUpstreams()
+		s.awaitCaughtUp()
 		s.requireAllServe()
 		tell(s)
 	})}
@@ -53,6 +54,22 @@ func (o operator) awaitUpstreams() {
 				return errors.Join(errors.New("it has none"), err)
 			}
 			return nil
+		})
+	}
+}
+
+// awaitCaughtUp waits until each voter has applied what any had. One that was just paused serves through
+// its peers, and may need a file before it can make a majority.
+func (o operator) awaitCaughtUp() {
+	var wanted uint64
+	for _, m := range slices.Concat(o.voters(), o.voters()) { // the first pass finds the newest
+		o.await(m, "catch up", func(ctx context.Context) error {
+			status, err := pb.NewMaintenanceClient(m.conn()).Status(ctx, &pb.StatusRequest{})
+			if err == nil && status.RaftAppliedIndex < wanted {
+				return fmt.Errorf("it has applied %d of %d", status.RaftAppliedIndex, wanted)
+			}
+			wanted = max(wanted, status.GetRaftAppliedIndex())
+			return err
 		})
 	}
 }
