@@ -72,5 +72,8 @@ func (r *Rig) waitsFor(ctx context.Context, node *Node) (absent []*Node) {
 // hasLostItsDisk reports whether a node's disk was wiped or set aside. One that is only unmounted is not lost.
 func (n *Node) hasLostItsDisk() bool {
 	identity, _ := datadir.LiveIn(n.DataDir()).Identity() // an empty disk has none
+	if n.replaced.Load() && identity.ReadReplica {        // an heir's settings make an empty disk a read replica's
+		return !n.follows()
+	}
 	return identity.Cluster == 0 && !n.Unmounted.Load()
 }
