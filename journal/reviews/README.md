@@ -36,6 +36,7 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [test-changes-version-4](test-changes-version-4.md) | The tests that changed with cluster version 4, checked for strictness | current |
 | [test-changes](test-changes.md) | Each change to a fault test, checked for strictness | current |
 | [features-together](features-together.md) | What the checks catch when features are drawn together, the race detector, and two suspicions of the swap | current |
+| [features-drawn-together](features-drawn-together.md) | Which pairs of version 6's features the simulator and `torture` draw, 1,700 fresh seeds, and each failure | current |
 | [breaking-the-fixes-since-f7ed10af](breaking-the-fixes-since-f7ed10af.md) | Model-run tries at breaking the newest fixes, changed tests, and leads | current |
 | [leads-at-f7ed10af](leads-at-f7ed10af.md) | What became of the guesses that the tests of the fourth release left | current |
 | [changed-tests-since-b933dafb](changed-tests-since-b933dafb.md) | The tests that changed since b933dafb, checked for strictness | current |
