@@ -17,15 +17,17 @@ import (
 	"github.com/swapline/swapline/internal/clientwire"
 )
 
-var pruneReplies = flag.Bool("prune-replies", false, "run the test of the table of replies, whose 8.4 million writes take minutes")
+var pruneReplies = flag.Bool("prune-replies", false, "run the test of pruned replies, which takes minutes")
 
-// Replies are kept for a fixed number of entries, so this is run by hand: see journal/reviews/features-drawn-together.md.
+// Replies are kept for a fixed number of entries, so this is run by hand.
+// See journal/reviews/features-drawn-together.md.
 func TestAWriteWhoseReplyWasPrunedIsNotAppliedAgain(t *testing.T) {
 	if !*pruneReplies {
 		t.Skip("it needs -prune-replies")
 	}
 	const oldSlots, newSlots, keptReplies = 2000, 1000, 1 << 23
-	s := startAlone(t, 3, "--auto-compaction-mode=revision", "--auto-compaction-retention=100000", "--quota-backend-bytes=8000000000")
+	s := startAlone(t, 3, "--auto-compaction-mode=revision", "--auto-compaction-retention=100000",
+		"--quota-backend-bytes=8000000000")
 	leader, followers := s.roles()
 	old := s.putInNewSlots(leader, "old/", oldSlots)
 	late := followers[0]
@@ -65,7 +67,8 @@ type sentPut struct {
 func (s *stage) putInNewSlots(n *node, prefix string, count int) (sent []sentPut) {
 	s.t.Helper()
 	status := s.status(n)
-	id := clientwire.ID{Anchor: clientwire.Anchor{History: status.Header.ClusterId, Index: status.RaftAppliedIndex}, Number: 1}
+	anchor := clientwire.Anchor{History: status.Header.ClusterId, Index: status.RaftAppliedIndex}
+	id := clientwire.ID{Anchor: anchor, Number: 1}
 	for i := range count {
 		rand.Read(id.Slot[:])
 		request := &pb.PutRequest{Key: fmt.Append(nil, prefix, i)}
@@ -85,7 +88,7 @@ func (s *stage) repeatPuts(n *node, puts []sentPut) (forgotten int) {
 		if errors.Is(err, clientwire.ErrForgotten) {
 			forgotten++
 		} else if err != nil || revision != put.revision {
-			s.t.Fatalf("%s repeats the put of revision %d with revision %d and the error %v", n.Name, put.revision, revision, err)
+			s.t.Fatalf("%s repeats the put of revision %d with %d, and the error %v", n.Name, put.revision, revision, err)
 		}
 	}
 	return forgotten

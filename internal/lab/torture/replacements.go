@@ -120,7 +120,9 @@ func (s succession) drawDisk(node *Node) (change func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	changes := map[string]func() error{"copied": disk.RestoreCopy, "reverted": disk.RollBackVolume, "reverted with a reboot": disk.RollBack}
+	changes := map[string]func() error{
+		"copied": disk.RestoreCopy, "reverted": disk.RollBackVolume, "reverted with a reboot": disk.RollBack,
+	}
 	return changes[fate], s.AwaitWhole(node)
 }
 
