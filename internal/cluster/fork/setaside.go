@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
@@ -60,19 +62,10 @@ func (e *Examiner) speakForAll(ctx context.Context) {
 }
 
 // speakFor tests a disk that was set aside, and passes on its marks. Until this replica
-// has a cluster again, it shows that disk to the members. After that it tests the disk itself.
+// has a file again, it shows that disk to the members. After that it tests the disk itself.
 func (e *Examiner) speakFor(ctx context.Context, former setAsideSide) {
-	for e.Store.Identity().Cluster == 0 {
-		var exchanges sync.WaitGroup
-		for _, to := range e.othersAt(slices.Concat(former.URLs, e.Configured)) {
-			exchanges.Go(func() { _, _ = e.exchange(ctx, to, former.Side) }) // the next round tries again
-		}
-		exchanges.Wait()
-		for range spreadInterval / reviewInterval {
-			if e.Store.Identity().Cluster == 0 && !wait.Sleep(ctx, reviewInterval) {
-				return
-			}
-		}
+	if !e.showWhile(ctx, former, func() bool { return e.Store.Identity().Cluster == 0 }) {
+		return
 	}
 	if former.Cluster != e.Store.Identity().Cluster {
 		return
@@ -80,9 +73,60 @@ func (e *Examiner) speakFor(ctx context.Context, former setAsideSide) {
 	if !former.givenUp {
 		e.addMarks(former.Marks...)
 	}
+	// Those who admitted it may yet be rolled back, and would then send it no file.
+	// A read replica's searches show the disk.
+	if e.Raft != nil && !former.Blank {
+		e.showWhile(ctx, former, func() bool { return e.Store.Applier.Applied() == 0 })
+	}
 	if e.Store.Applier.Await(ctx, 1) == nil {
 		e.Meet(former.Side)
 	}
+}
+
+// showWhile keeps sending a disk's side to its members and to those in the settings.
+// It reports false if ctx ends first.
+func (e *Examiner) showWhile(ctx context.Context, former setAsideSide, needed func() bool) bool {
+	for needed() {
+		var exchanges sync.WaitGroup
+		for _, to := range e.othersAt(slices.Concat(former.URLs, e.Configured)) {
+			exchanges.Go(func() { _, _ = e.exchange(ctx, to, former.Side) }) // the next round tries again
+		}
+		exchanges.Wait()
+		for range spreadInterval / reviewInterval {
+			if needed() && !wait.Sleep(ctx, reviewInterval) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// markIfLater stops this replica over a disk of a cluster that has replaced its own, as a restore's does.
+// That disk's replica is about to join the earlier cluster, so it will not object as package join has others do.
+func (e *Examiner) markIfLater(former Side) {
+	if !former.SetAside || former.Store != e.Store.StoreID() {
+		return
+	}
+	own := e.Store.Lineage()
+	isOwn := func(name epoch.Name) bool { return name.Cluster == own.Name.Cluster }
+	cameFromOwn := slices.ContainsFunc(former.Lineage.Replaces, isOwn)
+	if cameFromOwn && former.Lineage.Towards(own) == state.Rivals && e.mostMembersAt(former.URLs) {
+		e.addMarks(datadir.Mark{
+			Name: former.Lineage.Name, Foreign: true, Replica: former.Replica, Revision: former.Revision, URLs: former.URLs,
+		})
+	}
+}
+
+// mostMembersAt tells a cluster that has another's places from one whose backup was only restored elsewhere.
+func (e *Examiner) mostMembersAt(urls []string) bool {
+	members, _, _ := e.Store.Members() // the store is told of a failed read
+	count := 0
+	for _, m := range members {
+		if peer.Overlap(m.PeerURLs, urls) {
+			count++
+		}
+	}
+	return 2*count > len(members)
 }
 
 // A setAsideSide is that of a disk which was set aside. One that was given up shows only its marks.
@@ -105,6 +149,9 @@ func (e *Examiner) readSetAside(disk datadir.Disk) (former setAsideSide, ok bool
 	cluster, history, err := disk.History()
 	if err == nil {
 		former.Choice, former.Revision, err = disk.LastChoice()
+	}
+	if err == nil {
+		former.Store, former.Lineage, err = disk.Lineage()
 	}
 	if err != nil || cluster != id.Cluster || former.givenUp {
 		former.Blank = true

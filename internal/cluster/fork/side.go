@@ -27,6 +27,9 @@ type Side struct {
 	History epoch.History
 	// Conflict says that the sender has found the two to be in conflict. Often only one of them has the means to.
 	Conflict bool `json:",omitempty"`
+	// Store and Lineage are given only for a disk that was set aside, whose replica may meet another cluster.
+	Store   state.StoreID `json:",omitempty"`
+	Lineage state.Lineage `json:",omitzero"`
 }
 
 // A Standing is the part of a Side that goes into messages which have the history already.

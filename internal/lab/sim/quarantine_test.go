@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
@@ -93,5 +95,97 @@ func TestAReadReplicaWithAQuarantinedDiskAnswersNothingFromAnotherHistory(t *tes
 
 		reader.disk.setPlan(fault.Plan{})
 		o.choose(o.machines[0], saved, o.machines...)
+	})
+}
+
+// The voters go back to before a restore. One then gets a copy of its disk from after it, which it quarantines.
+//
+// Promises: fork-8.
+func TestAVotersQuarantinedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		keeper, rest := o.machines[0], o.machines[1:]
+		path, _ := o.backUp()
+		pictures := picturesOf(o.machines)
+		o.restore(path, backup.Options{}, o.machines...)
+		o.start(o.machines...)
+		lost := o.write(keeper)
+		o.read(lost, o.machines...)
+		time.Sleep(5 * time.Second) // for its disk to have the write as committed
+		o.crash(o.machines...)
+		restored := keeper.picture()
+		for _, p := range pictures {
+			o.revertUnseen(p)
+		}
+		o.start(o.machines...)
+		saved := o.write(keeper)
+		o.awaitProven(o.machines...)
+
+		o.crash(keeper)
+		o.must(restored.RestoreCopy())
+		o.start(keeper)
+		o.watchFor(10*time.Second, lost, keeper)
+		o.awaitConflict(rest...)
+		o.choose(rest[0], saved, o.machines...)
+	})
+}
+
+// A voter is admitted by the right history. Before it has a file, the others go back with their memory and go on.
+//
+// Promises: fork-8.
+func TestAnAdmittedVoterWithNoFileStillShowsItsQuarantinedDisk(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		keeper, rest := o.machines[0], o.machines[1:]
+		o.awaitProven(o.machines...)
+		o.crash(rest...)
+		reverts := []func(){o.planRevertWithMemory(rest[0]), o.planRevertWithMemory(rest[1])}
+		o.start(rest...)
+		lost := o.write(keeper)
+		o.read(lost, keeper)
+		time.Sleep(5 * time.Second) // for its disk to have the write as committed
+		o.crash(keeper)
+		o.must(keeper.picture().RestoreCopy())
+		keeper.disk.setPlan(stalledFetch)
+		o.start(keeper)
+		o.read(lost, keeper) // so it has been admitted
+
+		o.crash(o.machines...)
+		for _, revert := range reverts {
+			revert()
+		}
+		o.start(rest...)
+		for range 20 { // or the keeper would expose their disks as older than those that it has seen
+			o.write(rest[0])
+		}
+		o.start(keeper)
+		o.awaitConflict(rest...)
+	})
+}
+
+// The voters go back to before a restore. Only the read replica's disk, which it then quarantines, is from after it.
+func TestAReadReplicasQuarantinedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
+	playStory(t, 1, func(o operator) {
+		reader := o.machines[o.Voters]
+		o.install(torture.Load{})
+		o.requireAllServe()
+		path, _ := o.backUp()
+		pictures := picturesOf(o.voters())
+		o.restore(path, backup.Options{}, o.voters()...)
+		o.start(o.voters()...)
+		lost := o.write(o.machines[0])
+		o.read(lost, reader)
+		time.Sleep(5 * time.Second) // for its disk to have the write
+		o.crash(o.machines...)
+		for _, p := range pictures {
+			o.revertUnseen(p)
+		}
+		o.start(o.voters()...)
+		o.write(o.machines[0])
+
+		reader.config.Prefixes = state.NewPrefixes(markerKey) // so it quarantines its disk
+		o.start(reader)
+		o.watchFor(10*time.Second, lost, reader)
+		knownbug.Fails(t, o.try(func() { o.awaitConflict(o.voters()...) }))
 	})
 }

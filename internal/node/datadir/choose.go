@@ -85,3 +85,14 @@ func (d Disk) LastChoice() (choice state.Choice, revision int64, err error) {
 	})
 	return choice, revision, err
 }
+
+// Lineage returns the store of a closed disk's storage file, and the clusters that the file's has replaced.
+func (d Disk) Lineage() (store state.StoreID, lineage state.Lineage, err error) {
+	err = d.readFile(func(image *backend.Image) (err error) {
+		if store, err = state.StoreOf(image); err == nil {
+			lineage, err = state.LineageOf(image)
+		}
+		return err
+	})
+	return store, lineage, err
+}

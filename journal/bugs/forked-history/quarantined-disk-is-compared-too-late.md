@@ -22,3 +22,11 @@ The test that a downstream's own history gets (`expects`) was not reused. It goe
 
 **Left open,** by reading. A leader or upstream of release 5 ignores the histories. To refuse such a peer would keep a quarantined replica out for the whole of an upgrade.
 It takes a fork, which is outside the fault model, a quarantine and an upgrade at once, and release 5 has the same fault by itself.
+
+**Two more holes,** from [a second tester](../../reviews/breaking-the-last-fixes.md). The story of each failed before its fix.
+
+- **A disk of a later cluster was not compared at all.** With the voters back from before a restore, a voter that quarantined its restored disk was admitted, and answered without an acknowledged write.
+  The disk's side now has its lineage, and the leader or upstream takes a mark (`markIfLater`). Since a false conflict is an outage, that needs all of these: the same store, a disk whose cluster lists the answerer's as replaced, no choice since, and most of the answerer's members at that disk's addresses.
+- **A voter stopped showing its disk once it was admitted.** If the others were then rolled back before it had a file, it answered nothing, but they went on. It now shows the disk until it has a file.
+
+**Still open:** a read replica's quarantined disk does not stop an earlier cluster. A replica that knows its cluster asks no other for a feed, and `Outpost` objects only for a live file. One that has lost its identity too would ask, but its disk's side lacks the voters' addresses (by reading).
