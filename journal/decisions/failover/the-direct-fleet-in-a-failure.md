@@ -45,6 +45,13 @@ The machine was shared, and other work filled every idle core at a lower priorit
 The restart drained each replica over 8 s in place of 10, and none of 10.8 million requests failed. The last run also had the prefetching that is dropped below.
 In the middle run two or three workers shared cores for seconds, while other programs had the rest. That is why the last one pinned them, by hand. [On a quiet machine that gained nothing](../development/late-generator.md#its-cost).
 
+### On a machine of its own, whose host was short
+
+Two runs of c2b2db5e had the usual flags, and no pinning. Neither gave a verdict.
+
+- **The dark zone collapsed, and the run is void.** The host kept 8.4 cores waiting, and 8.7% of the steady reads were late already. From the burst on the load fell ever further behind, to 28.6 s, and its timers to 45 s, so it neglected 81 leases. A bystander waited 535 ms at most, and no answer was wrong. It was the machine's first run, and was not profiled.
+- **The restart ran out of the time that it had,** 47 s into the wait for its watches to spread, and left no report.
+
 ## What the servers are spared
 
 They get the same connections, handshakes and requests, and a retry's wait still counts from when it was due. Reads now reach them far sooner, and so more densely: 85,000 in the worst quarter of a second.
@@ -56,7 +63,8 @@ The rest is still late, and a run now says by how much.
 | The crowd at its return, of 55,000 | Not recorded | 18 s |
 | A restart's dials | Not recorded | 4.5 s; 2.6 s at p99 |
 
-The swap's crowd takes the same path as before, in the time that requests leave over, and has the same work to do. Its timers now give way while requests are late, which was 7 ms at p99, so by about 60 ms of its 4 s. That is reckoned, and was not measured.
+The swap's crowd takes the same path as before, in the time that requests leave over, and has the same work to do. In one run on the shared machine it was dialled 3.0 s late, against 3.7 to 4.3 in earlier runs on another, and its timers were 3 ms late at p99.
+That run was not held: 1.24% of its reads were late, most as the replica caught up, after the crowd and with the load on time.
 
 ## Failed, or not built
 
@@ -72,5 +80,6 @@ The swap's crowd takes the same path as before, in the time that requests leave 
 ## What stands in the way
 
 - **The dark zone has little room at 250,000.** The burst takes all eight of the load's cores for a second, half of that in the kernel. It is denser if the zone goes dark just after a broadcast, since all clients then notice together.
+- **Giving way has no bound, and may have deepened that collapse.** Requests that are 4 s late hold timers to short turns for a whole TTL. And a connection whose input has lain unread for 10 s is pinged every 2 s, ahead of everything. A bound of 4 s would change no run that can be held. It is not built.
 - **The longest read is now the servers'.** It came 13 s after the return, with two swaps and the crowd under way. The load was 25 ms late, and a bystander waited 388 ms. It was not traced, and the machine was busy.
 - **The crowds cannot be played on time.** 55,000 reconnections in 3 s would take about 15 cores at each end, on top of the 18 of the traffic.
