@@ -64,7 +64,7 @@ Seeds 12, 5017 and 5064, which had failed before [the operator was mended](../bu
 | 662037 | A write waited 3 s behind tiny jobs, with a round trip of 30 ms and syncs of 20. The new load had tripled the wide transactions | The new load's | It shares them out instead |
 | 66103 | An heir on a reverted disk passed for a voter while it was a read replica, whose list of members is of read replicas | The new fault's | It looks at the role |
 | 66712 | An heir was wiped, and the others rebooted. They asked for `swapline resume`, and nobody gave it: the empty disk had become a read replica's | The operator's | It resumes, and the cluster was seen to go on |
-| 66208, 66403, 66500, 66505, 66510, 66605, 66610, 66616, 66710, 66802 | Reads waited over 500 ms. In 66505, writes also failed in the TLS handshake, and counted as unknown. In 66510, the proxy's caller had no token for 27 s, and its writes stayed unknown, as the manual says | Probably the machine's: each overlapped a benchmark that took all cores at a higher priority | Unchanged. Eight were run once more, mostly without that benchmark, and passed |
+| 66208, 66403, 66500, 66505, 66510, 66605, 66610, 66616, 66710, 66802 | Reads waited over 500 ms. In 66505, writes also failed in the TLS handshake, and counted as unknown. In 66510, the proxy's caller had no token for 27 s, and its writes stayed unknown, as the manual says | Probably the machine's: each overlapped a benchmark that took all cores at a higher priority | Unchanged. All ten were run once more, mostly without that benchmark, and passed |
 
 Each of the first six seeds of the simulator was run 8 times before and after its fix. Five failed 1 to 3 times before, 663039 never did, and none failed afterwards.
 With the last change, 30932 passed 232 runs, which is too few to show that it helped. **No second reader has checked the changes to the tests.**
@@ -76,7 +76,7 @@ The two slow writes are real all the same: after two faults in a row, a write ca
   It took 12 minutes: `go test -tags faults ./internal/lab/scenarios -run ReplyWasPruned -timeout 40m -prune-replies`.
 - **A poor try:** six runs of `torture` kept replies for only 2,048 entries. Five pruned a few slots, since the client reuses its own, and no write applied twice. Three failed as its anchors, which it keeps for 30 s, were then too old. A fourth sent a write with no token through the proxy, which the new load no longer does.
 - **The model of replacements:** its larger scenario holds in 54,006,543 states, after 291 s.
-- **`.ci/plants`** now requires the seed that finds a plant to pass without it. `ack-before-sync` no longer compiled, and is mended.
+- **`.ci/plants`** now requires the seed that finds a plant to pass without it. Of 46 plants, 45 were found. Among them `ack-before-sync` no longer compiled, and is mended. **`younger-history-wins` is out of date:** the function that it patches is gone, so the script still ends with a failure.
 
 ## Still not drawn
 
