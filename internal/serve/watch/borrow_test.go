@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/wait/waittest"
@@ -62,6 +63,23 @@ func TestBacklogIsFetchedOnceForAClientThatIsSlowerThanThePeer(t *testing.T) {
 		if fetched := testutil.ToFloat64(w.hub.metrics.borrowed); fetched != float64(len(want)) {
 			w.t.Errorf("%v events were fetched for a backlog of %d", fetched, len(want))
 		}
+	})
+}
+
+// A voter lends to every read replica that waits for a file, so it sends each needless event hundreds of times.
+func TestOnlyWatchedKeysAreBorrowed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c := w.connect(nobody)
+		c.watch(key("watched"))
+		w.writeBacklog("other")
+		revision := w.Do(put("watched", "1")).Revision
+		w.level(w.helpers[:]...)
+		c.expect(fmt.Sprint(revision, " PUT watched=1"))
+		var fault error
+		if fetched := testutil.ToFloat64(w.hub.metrics.borrowed); fetched > 1 {
+			fault = fmt.Errorf("%v events were fetched for a watcher that is due one", fetched)
+		}
+		knownbug.Fails(w.t, fault)
 	})
 }
 
