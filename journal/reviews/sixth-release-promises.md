@@ -15,7 +15,7 @@ The brief's promises are write-1, read-1, read-2, read-6 and swap-1 to swap-3. T
 The **probe** is a recorder and checker that is not kept in the project. Of the project's code it uses only the program and the public `client` package.
 
 **The cluster** has five voters, two read replicas, a partial replica, a spare and a read replica with an archive, in four zones, behind two proxies. The first two runs had no archive.
-It has mutual TLS and users, known by certificate, by password and by a pattern. Each replica has a network namespace and an ext4 file system of its own, in memory. All of it shares four cores, with about 20 MB of data and 300 to 400 writes a second.
+It has mutual TLS and users, known by certificate, by password and by a pattern. Each replica has a network namespace and an ext4 file system of its own, in memory. All of it shares four cores, with about 20 MB of data and up to about 550 writes a second.
 Most runs trim the log every 1,000 entries, so that a few seconds away cost a swap.
 
 | Clients | What they do |
@@ -39,7 +39,7 @@ After each fault, or pair of them, the cluster must return to five healthy voter
 3. Every revision must have one cause: an acknowledged write, a write of unknown outcome that has not yet applied, or the end of a lease. Every value is unique, so a second application shows. The writes of `Register` and of locks have rules of their own.
 4. No linearizable call may be placed before a revision that anyone had seen when it began. With steps 2 and 3, that proves the record linearizable.
 
-**The checker can fail.** 21 errors were planted in a clean record, one at a time, and it named each by its kind:
+**The checker can fail.** 21 errors were planted in a clean record, one at a time, and it named each by its kind. That was done for the first run, and again for one of the final build:
 
 | In | Planted |
 |---|---|
@@ -52,26 +52,30 @@ After each fault, or pair of them, the cluster must return to five healthy voter
 
 ## The runs
 
-| | Before the last fix |
-|---|---|
-| Builds | 3e941192 to 9d04b134. One run began on release 5, mixed the two builds under faults, and then finished the upgrade |
-| Runs | 15, of which 8 only cut one link, and one only cut a replica off |
-| Reads; writes | 1,234,284; 560,140 |
-| Events; watches | 13.5 million; 10,453 |
-| Leases; renewals one by one | 14,688; 16,407 |
-| Compactions; swaps seen | 209; 201 |
-| Backups, and points of the archive, restored | 40; 39 |
-| **Faults** | **280** |
-| Kills, restarts and drains; kills while catching up | 19; 10 |
-| Pauses of one; of a majority | 5; 5 |
-| Cuts: from peers, one way, of replies, of a zone or a minority | 57 |
-| Cuts of one link | 68 |
-| Swaps over a slow link, beside a defragmentation | 11 |
-| Empty disks; old copies; damaged files | 17; 12; 5 |
-| Power cuts of one; of all | 8; 4 |
-| All voters killed, and all or three started | 21 |
-| Replacements, some with the leader or the heir killed; by a spare | 22; 3 |
-| Moves of the lead, kills of a proxy, and upgrades | 13 |
+The last change to the server and the client is in 970633f8. Its three runs had their four cores to themselves, but for work at low priority.
+
+| | Earlier builds, from 3e941192 | 970633f8 |
+|---|---|---|
+| Runs | 16. Eight only cut one link, and one only cut a replica off | 3, of 4 to 7 minutes |
+| Of those, begun on release 5, mixed under faults, and then upgraded | 1 | 1 |
+| Reads; writes | 1,491,612; 685,742 | 959,861; 474,534 |
+| Events; watches | 16.6 million; 12,066 | 11.7 million; 4,777 |
+| Leases; renewals one by one | 17,253; 19,080 | 8,162; 8,385 |
+| Compactions; swaps seen | 248; 240 | 125; 123 |
+| Backups, and points of the archive, restored | 46; 42 | 18; 9 |
+| Connections broken after a send | 1,879 | 806 |
+| **Faults** | **333** | **178** |
+| Kills, restarts and drains; kills while catching up | 24; 12 | 17; 4 |
+| Pauses of one; of a majority | 6; 7 | 9; 4 |
+| Cuts: from peers, one way, of replies, of a zone or a minority | 75 | 54 |
+| Cuts of one link | 69 | 8 |
+| Swaps over a slow link, beside a defragmentation | 13 | 11 |
+| Empty disks; old copies; damaged files | 18; 13; 11 | 8; 6; 6 |
+| Power cuts of one; of all | 11; 5 | 7; 3 |
+| All voters killed, and all or three started | 23 | 7 |
+| Replacements, some with the leader or the heir killed; by a spare | 26; 5 | 16; 3 |
+| Moves of the lead, kills of a proxy, and upgrades | 15 | 15 |
+| **Runs in which the checker found a promise broken** | 4, all below | **0** |
 
 ## What it found
 
@@ -81,30 +85,38 @@ After each fault, or pair of them, the cluster must return to five healthy voter
 | Swapline's client [went back to a replica that was cut off](../bugs/cut-off-replicas/own-client-returns-to-a-cut-off-replica.md), if it only watched and its next dial was slow | Fixed |
 | All voters of release 5 were killed, and three started, two of them on the new build. They waited for the others, as after a reboot | That [was decided](../decisions/membership/two-counters.md), but write-4 and the manual did not say so. The steps of an upgrade now do |
 | In two runs, other work starved the machine until a health check took over 2 s. In each, the client whose connections are broken on purpose had two writes time out after 20 s, and lost one lease, of 3 or 5 s | Not judged, and not traced further. Both leases had lasted a full TTL from their last renewal. No other client failed |
+| In a third starved run, a `Register` with a TTL of 3 s lost its lease at a healthy replica, as did one that was waiting for its key | Not judged. Seven of the probe's own timers fired together just then, so the holders had probably not run. That was not proven. `HeldUntil` had passed |
+
+These showed on the final build, and break no promise:
+
+- One timed read took 644 ms. Its connection had been dark for 10 s until 4 s before, and every read on it since had timed out, as when TCP is still backing off. Reads on another connection to that replica took at most about 50 ms meanwhile.
+- One write through Swapline's client took 5.6 s, while its replica was cut off and a second voter was deaf. The client stayed there. Why its hedge did not help was not traced.
+- Below version 6 nothing is sent twice, so 186 writes through the client or proxy failed, and some waited out a cut of 7 s.
+- A client that only watches gets its events up to 3.6 s late if its replica is cut off from its peers, since it waits to be sent away.
 
 ## Verdicts
 
 | Promises | How | Verdict |
 |---|---|---|
 | write-1, write-2, read-1, read-2, read-11 | Steps 2 to 4 | Held |
-| write-5, and no failed call through the client or proxy | Any failure counts, with a deadline of 20 s, unless a majority was down, that proxy was killed or the version was below 6 | Held, but for the starved runs. 1,610 connections were broken |
-| write-4 | Three of five killed voters must serve | Held, but for the first start after release 5 |
+| write-5, and no failed call through the client or proxy | Any failure counts, with a deadline of 20 s, unless a majority was down, that proxy was killed or the version was below 6 | Held on the final build, and earlier but for two starved runs |
+| write-4 | Three of five killed voters must serve | Held, but for the first start after release 5, as above |
 | read-3, and a client, proxy or mirror that never goes back | Every reply and new watch against all that this replica or client had shown, across lost disks too | Held |
 | read-4, read-9 | Each "future revision" and "compacted" against what had been seen and asked for | Held |
-| read-6 | 153,960 timed reads | Held at this light load. The longest took 410 ms |
+| read-6 | 308,047 timed reads | Held at this light load. But for the one above, none took over 500 ms |
 | read-7 | Lists of all 20 MB, through swaps and compactions | Each that was answered had one state. Memory was not measured |
 | read-10, access-15 | Two callers with no right, and one whose right comes and goes, at every replica | Held |
 | swap-2, swap-3, swap-5, swap-9 | Recovery and right answers after each swap. Hashes every 5 s, and at the end | Held |
 | watch-1, watch-2, watch-13 | Every event, previous value, header and notification against the history | Held |
-| watch-4, watch-14 | The delay of events; the time until a replica that is cut off ends a stream | watch-4 was broken, and is fixed. Streams ended after 3.0 to 3.4 s |
+| watch-4, watch-14 | The delay of events; the time until a replica that is cut off ends a stream | watch-4 was broken, and is fixed. Streams ended after 3.0 to 3.7 s |
 | lease-1, lease-2, lease-14, `HeldUntil` | Renewals near the end of the TTL, at any replica, against the first sign of the lease's end | Held |
-| lease-3, lease-4, lease-13 | Held leases of 3 to 30 s must be there at the end, and no others | Held, but for the starved runs. etcd's `KeepAlive` gives up in an outage longer than its TTL, and those leases were still there afterwards |
+| lease-3, lease-4, lease-13 | Held leases of 3 to 30 s must be there at the end, and no others | Held on the final build, and earlier but for three starved runs. etcd's `KeepAlive` gives up in an outage longer than its TTL, and those leases were still there afterwards |
 | lock-1, and `Register`'s exclusion and tokens | Three contenders for a lock, and five for a key | Held |
 | `Follow`: one revision, `Sync`, `Age`, and a start from its file | Each list against the history | Held |
 | disk-1 to disk-3, disk-7, reboot-1, reboot-2 | Recovery with no operator, and right answers meanwhile | Held. Votes and member IDs were not inspected |
 | replace-1 to replace-4 | The voters after each. Later faults restart and empty the same replicas with their old settings | Held. No spare acted before its time |
-| restore-10, and a backup that has every earlier write | Each is restored, served and compared with the history | Held. The upgrade's run left two gaps in the archive, which it reported |
-| upgrade-1, upgrade-2 | Replicas change builds both ways at every restart, under a hold | Held, in one run |
+| restore-10, and a backup that has every earlier write | Each is restored, served and compared with the history | Held. The first upgrade's run left two gaps in the archive, which it reported |
+| upgrade-1, upgrade-2 | Replicas change builds both ways at every restart, under a hold | Held, in two runs |
 
 ## Not checked
 
