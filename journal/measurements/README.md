@@ -5,7 +5,8 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | Entry | About | Status |
 |---|---|---|
 | [where-the-time-goes](where-the-time-goes.md) | Each fleet at 250,000 machines beside its limits: computing, sending, the disk and waiting | current |
-| [fourth-release-figures](fourth-release-figures.md) | Every run behind the manual's figures, on a busy host and on quiet ones | current |
+| [sixth-release-figures](sixth-release-figures.md) | Every run behind the manual's figures, beside release 5, the first version, ZooKeeper and etcd | current |
+| [fourth-release-figures](fourth-release-figures.md) | Every run of release 4, on a busy host and on quiet ones | current |
 | [toward-250000](toward-250000.md) | The three fleets at full size, build by build, and what still gives way | current |
 | [fleets-on-separate-machines](fleets-on-separate-machines.md) | The three fleets on five voters in three zones, and on small read replicas | current |
 | [the-tree-on-many-machines](the-tree-on-many-machines.md) | The tree on 100 and 500 machines: a cold start that stalls, a swap and the loss of a zone | current |

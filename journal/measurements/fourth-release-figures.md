@@ -2,7 +2,7 @@
 
 **Status:** current, for e0a1d19b.
 
-[The manual](../../docs/performance.md) has the tables, the commands and the hardware. There was about an hour, on three fresh virtual machines in turn. Every run that was started on them is here, and none had a wrong answer or lost a lease.
+`docs/performance.md` at 970633f8 has the tables, the commands and the hardware. There was about an hour, on three fresh virtual machines in turn. Every run that was started on them is here, and none had a wrong answer or lost a lease.
 
 ## What to keep in mind
 
