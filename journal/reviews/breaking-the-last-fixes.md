@@ -11,7 +11,7 @@ It tried what changed after 34ae679c, and was the second reader of changed tests
 | **A wrong answer.** With the voters rolled back to before a restore, a voter that quarantined its restored disk joined them, and answered without an acknowledged write | [Fixed](../bugs/forked-history/quarantined-disk-is-compared-too-late.md) in 632e9948, which has had no second reader |
 | A voter that had been admitted, and had no file yet, did not show its quarantined disk to voters that were then rolled back. They went on | Fixed with it |
 | A read replica's quarantined disk does not stop voters from before a restore | A known issue, with a test |
-| [A few clients that keep listing](#the-pacer) still earn the heap a fleet's room | A known issue, with no test |
+| [A few clients that keep listing](#the-pacer) still earn the heap a fleet's room | A known issue, with a test |
 | A drained replica can hang up for seconds on [a Go client that offers only HTTP/2](#hanging-up-at-the-hello) | Left. No promise covers it |
 
 The first three need voters that are rolled back with their counters, which is outside the fault model, but fork-8 promises a stop. All three showed in the simulator, and none was tried on processes.
