@@ -14,7 +14,7 @@ The target is 250,000 in each fleet under real conditions, through each of four 
 | Direct | 250,000 in two of three | None of three | 250,000, but the dark zone in only one of two. It was held once at 225,000 |
 
 So the worst fleet shows no gain in machines over release 5, though a request takes a fifth less CPU. The direct fleet's crowd was thinned in every run, and its dark zone was won by a change to the load generator, not to the server.
-Twice as good as any peer holds for CPU and for the p99 of the strongest reads. It does not for medians, and ZooKeeper's median write is quicker.
+Twice as good as any peer holds at the full rates for CPU and for the p99 of the strongest reads. It does not at a quarter of them, nor for medians, and ZooKeeper's median write is quicker.
 
 ## Targets that are missed
 
