@@ -41,7 +41,7 @@ the direct fleet through a power cut or a stalled disk; half an hour of swaps; o
 
 ## Losses and wrong answers
 
-No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). The [known issues](../docs/known-issues.md) have 31 bugs with a test, 5 faults of clients, and 14 cases with no test.
+No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). The [known issues](../docs/known-issues.md) have 31 bugs with a test, 5 faults of clients, and 15 cases with no test.
 
 - **A fleet of our own clients can collapse on a congested network,** and 31,166 of 150,000 leases ended so. [One cure was tried](measurements/fleets-on-separate-machines.md#the-storm-of-dials-is-not-gone), and taken out again.
 - **Other leases that can be lost:** of 3 s at a starved leader, at a muted endpoint or behind two that are cut off; across a change of leader when a sync takes a tenth of the TTL; while a huge revocation list holds the port; and at an etcd that pauses before a migration's cut-over.
@@ -54,7 +54,7 @@ No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-
 |---|---|
 | [The promises against a record](reviews/sixth-release-promises.md), by a model that wrote none of the code | Passed on the final server: 178 faults, 1.4 million calls and 11.7 million events, at a light load. It first found two causes of late events, which are fixed. The entry lists what it left out |
 | [183 earlier cases, the upgrade, and five releases' data](reviews/sixth-release-cases.md) | 182 pass, ten of them adapted, and the other is a known issue. They found one fault of memory, which is fixed for floods. The upgrade and all data passed |
-| [New features with old ones](reviews/features-drawn-together.md): 1,700 seeds and 82 runs of `torture` | One fault of tokens, fixed. Seven failures were the tests' own, and ten more runs failed on starved cores |
+| [New features with old ones](reviews/features-drawn-together.md): 1,700 seeds and 82 runs of `torture` | One fault of tokens, fixed. Seven failures were put down to the tests, though one of those is a late write that is open, and ten more runs failed on starved cores |
 | [Real power cuts and partitions](measurements/fleets-on-separate-machines.md#power-cuts-and-partitions-nothing-was-lost) at 100,000 machines, on 3e941192 | Nothing was lost, and none of 49 million answers was wrong |
 | [Breaking the last fixes](reviews/breaking-the-last-fixes.md) | Five faults. Two are fixed, of which one gave a wrong answer, and two are known issues. No promise covers the fifth |
 | Each crash point in the mode that CI leaves out; `go test ./...` on two cores without root | Passed, once each. The second took 12 minutes |
@@ -69,7 +69,7 @@ No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-
 - One write through our client took 5.6 s, with its replica cut off and a second voter deaf. On starved cores, three leases of 3 to 5 s ended and four writes timed out. Neither was traced.
 - The door's repeated check of an operator's rights has no test of its own, and the failure that led to it was never reproduced.
 - A drained replica can hang up for seconds on a Go client that offers only HTTP/2. `swapline drain` cannot reach a replica that is at its limit on connections.
-- After two faults in a row, a write took 1.1 to 1.2 s in the simulator, which no longer times that. The plant `younger-history-wins` is out of date.
+- After two faults in a row, a write can pass the simulator's limit: seeds 1006 and 663039, and CI's 30932 in one run of about 450. The plant `younger-history-wins` is out of date.
 - A removed heir stays listed as a read replica, so `accept` waits for its disk. A partial replica at times leaves for "another history" just after its file, and attaches again at once.
 - By default a kernel writes out pages that have been dirty for 30 s, which would end a long lag of the file with a burst. The test machines wait 600 s.
 - Not run: a replacement at a fleet's size, or beside a migration or a forced promotion; a spare under the chart; a fleet of 250,000 names; a cgroup's limit with the larger heap; real jetcd.

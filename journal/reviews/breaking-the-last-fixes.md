@@ -108,7 +108,7 @@ So a dark zone or a rolling restart that is held with that warning is held with 
 | `fill` cuts no try short | Yes. It only sets up, and its whole limit is the same |
 | `requireWritesSoon` also waits for a read | Stricter in itself. The cuts that follow it no longer meet a copy that is under way |
 
-Seed 1006 also failed twice on a write that took 1.5 and 1.7 s against 1.4, with and without 632e9948. That was before the timed failures waited. It passed 24 runs on the final build.
+Seed 1006 also failed twice on a write that took 1.5 and 1.7 s against 1.4, with and without 632e9948. That was before the timed failures waited. It passed 24 runs with the waits, which have since been taken out for being less strict.
 
 ## The adapted cases
 

@@ -59,15 +59,15 @@ Seeds 12, 5017 and 5064, which had failed before [the operator was mended](../bu
 | 661056 | A token ended in use, at a replica with a longer TTL whose file had lacked its session | The server's | Fixed |
 | 660112, 661144 | An heir was removed, and so went on as a read replica. It was then wiped. A later `accept` waited for that disk, and named it | The operator's | It gives that disk up |
 | 663020 | A restore to the time of a base gave one revision more than the base's name. The base had begun a job, whose write was sent 2 s before that time | The test's | One more is allowed, for that point alone |
-| 663039 | A write at a read replica took 1.23 s when the leader lost power. That replica had been without an upstream since the fault before, and found one only 1.2 s later | The test's, which is for a whole cluster | It waits for upstreams first |
-| 30932, which `go test` runs | A write took 1.10 s, in one run of about 450. One of the two survivors had been resumed 15 ms earlier, and needed a file | Likewise | It waits for the voters to catch up |
+| 663039 | A write at a read replica took 1.23 s when the leader lost power. That replica had been without an upstream since the fault before, and found one only 1.2 s later | Open | A wait for upstreams hid it, and was taken out again |
+| 30932, which `go test` runs | A write took 1.10 s, in one run of about 450. One of the two survivors had been resumed 15 ms earlier, and needed a file | Open | So was a wait for the voters to catch up |
 | 662037 | A write waited 3 s behind tiny jobs, with a round trip of 30 ms and syncs of 20. The new load had tripled the wide transactions | The new load's | It shares them out instead |
 | 66103 | An heir on a reverted disk passed for a voter while it was a read replica, whose list of members is of read replicas | The new fault's | It looks at the role |
 | 66712 | An heir was wiped, and the others rebooted. They asked for `swapline resume`, and nobody gave it: the empty disk had become a read replica's | The operator's | It resumes, and the cluster was seen to go on |
 | 66208, 66403, 66500, 66505, 66510, 66605, 66610, 66616, 66710, 66802 | Reads waited over 500 ms. In 66505, writes also failed in the TLS handshake, and counted as unknown. In 66510, the proxy's caller had no token for 27 s, and its writes stayed unknown, as the manual says | Probably the machine's: each overlapped a benchmark that took all cores at a higher priority | Unchanged. All ten were run once more, mostly without that benchmark, and passed |
 
 Each of the first six seeds of the simulator was run 8 times before and after its fix. Five failed 1 to 3 times before, 663039 never did, and none failed afterwards.
-With the last change, 30932 passed 232 runs, which is too few to show that it helped. **No second reader has checked the changes to the tests.**
+With those waits, 30932 passed 232 runs, which is too few to show that they helped. [A second reader](breaking-the-last-fixes.md#changed-tests) found that they weakened the test. So they are gone, and the late writes are a known issue.
 The two slow writes are real all the same: after two faults in a row, a write can take more than a second.
 
 ## Other checks

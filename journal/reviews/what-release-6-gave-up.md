@@ -32,7 +32,7 @@ And with no store ID, a replacement that would leave the voters under `new` a mi
 - [Two tests required more than is promised](../bugs/faulty-tests/found-by-dithering.md), and have other assertions. One of them showed that audit-5's letter is broken, which is now a known issue.
 - The chart's test replaces two of the manifests. It lacks their strict validation, and their check of the counter's files.
 - The agent's test no longer checks that a stale report is fenced. `torture/settle.go` gives abandoned leases a wait that is looser than lease-3.
-- [A second reader](breaking-the-last-fixes.md#changed-tests) found three of the simulator's checks looser: timed failures wait for a whole cluster, a restore to a base's time may give one more revision, and `accept` keeps giving up a read replica that has lost a disk.
+- [A second reader](breaking-the-last-fixes.md#changed-tests) found three of the simulator's checks looser. One is undone. But a restore to a base's time may give one more revision, and `accept` keeps giving up a read replica that has lost a disk.
 - A load generator that is late [puts off dials and resumed watches](breaking-the-last-fixes.md#the-load-generator), so the servers meet a thinner crowd. It repeats no keep-alive to a frozen replica.
 - Three of [the ten adapted cases](breaking-the-last-fixes.md#the-adapted-cases) ask less than their originals.
 - Four unit tests on failures at peak, and five of the load generator and of redials, were not seen to fail first.

@@ -39,39 +39,9 @@ var fleetFailures = []torture.Fault{
 func failure(name string, tell func(scene)) torture.Fault {
 	return torture.Fault{Name: name, VotersOnly: true, Alone: true, Run: story(func(s scene) {
 		s.awaitProven(s.voters()...)
-		s.awaitUpstreams()
-		s.awaitCaughtUp()
 		s.requireAllServe()
 		tell(s)
 	})}
-}
-
-// awaitUpstreams waits until each read replica has one. After a fault it may still be searching, and yet serve.
-func (o operator) awaitUpstreams() {
-	for _, m := range o.machines[o.Voters:] {
-		o.await(m, "find an upstream", func(ctx context.Context) error {
-			if metrics, err := m.Metrics(ctx); metrics["swapline_tree_depth"] == 0 {
-				return errors.Join(errors.New("it has none"), err)
-			}
-			return nil
-		})
-	}
-}
-
-// awaitCaughtUp waits until each voter has applied what any had. One that was just paused serves through
-// its peers, and may need a file before it can make a majority.
-func (o operator) awaitCaughtUp() {
-	var wanted uint64
-	for _, m := range slices.Concat(o.voters(), o.voters()) { // the first pass finds the newest
-		o.await(m, "catch up", func(ctx context.Context) error {
-			status, err := pb.NewMaintenanceClient(m.conn()).Status(ctx, &pb.StatusRequest{})
-			if err == nil && status.RaftAppliedIndex < wanted {
-				return fmt.Errorf("it has applied %d of %d", status.RaftAppliedIndex, wanted)
-			}
-			wanted = max(wanted, status.GetRaftAppliedIndex())
-			return err
-		})
-	}
 }
 
 func isFailure(name string) bool {
