@@ -67,15 +67,7 @@ func TestAWatchLeavesACutOffReplicaThoughTheNextDialIsSlow(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		stream, err := pb.NewWatchClient(conn).Watch(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}
-		_ = stream.Send(&pb.WatchRequest{RequestUnion: create})
-		if _, err := stream.Recv(); err != nil {
-			t.Fatal(err)
-		}
+		openWatch(t, conn)
 		time.Sleep(4 * time.Second)
 		if replica.open.Load() > 0 {
 			t.Error("a second after it was sent away, the watch is still at that replica")

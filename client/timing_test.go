@@ -154,6 +154,21 @@ func (s *stage) connect(t *testing.T) *client.Client {
 	return c
 }
 
+// openWatch returns once a watch is confirmed.
+// etcd's own watcher waits on a global channel, which would stop the virtual clock.
+func openWatch(t *testing.T, conn grpc.ClientConnInterface) {
+	t.Helper()
+	stream, err := pb.NewWatchClient(conn).Watch(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: create})
+	if _, err := stream.Recv(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func timeRead(t *testing.T, c *client.Client, request *pb.RangeRequest) time.Duration {
 	t.Helper()
 	began := time.Now()
@@ -351,16 +366,7 @@ func TestAnIdleClientIsCheapAndStillNoticesADarkReplica(t *testing.T) {
 		if sent := sentIn(time.Hour); sent > 0 {
 			t.Errorf("with no watch it sent %d packets", sent)
 		}
-		// etcd's own watcher waits on a global channel, which would stop the virtual clock.
-		stream, err := pb.NewWatchClient(c.ActiveConnection()).Watch(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k")}}
-		_ = stream.Send(&pb.WatchRequest{RequestUnion: create})
-		if _, err := stream.Recv(); err != nil {
-			t.Fatal(err)
-		}
+		openWatch(t, c.ActiveConnection())
 		if sent := sentIn(time.Hour); sent > 3600/13 {
 			t.Errorf("with a watch it sent %d packets in an hour", sent)
 		}

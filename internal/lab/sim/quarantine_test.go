@@ -27,14 +27,7 @@ func TestAVoterWithAQuarantinedDiskAnswersNothingFromAnotherHistory(t *testing.T
 		first, sound := o.machines[0], o.machines[1:]
 		path, _ := o.backUp()
 		o.wipe(o.machines...)
-		o.restoreOnSome(path, []*machine{first})
-		first.config.Existing = true // or it would not be allowed to grow
-		o.restart(first)
-		o.write(first)
-		alone := first.picture()
-		for _, m := range sound {
-			o.add(first, m)
-		}
+		alone := o.growFrom(path, first, sound)
 		saved := o.write(first)
 		time.Sleep(5 * time.Second) // for its disk to have the write as committed
 		o.reboot(first)

@@ -165,6 +165,19 @@ func (s scene) revertMachine() {
 	s.allowNewIDs(s.victim)
 }
 
+// growFrom restores a backup on one voter, and then adds the others. It returns the first's disk from in between.
+func (o operator) growFrom(path string, first *machine, others []*machine) picture {
+	o.restoreOnSome(path, []*machine{first})
+	first.config.Existing = true // or it would not be allowed to grow
+	o.restart(first)
+	o.write(first)
+	alone := first.picture()
+	for _, m := range others {
+		o.add(first, m)
+	}
+	return alone
+}
+
 // revertFirstVoter grows a cluster from one voter. Out of the others' reach, that one then goes back to when it was
 // alone, and may be given new members. When it gets its right volume back, the false history
 // stops the store only if such members have it, and then only until an operator chooses.
@@ -173,14 +186,7 @@ func (o operator) revertFirstVoter() {
 	voters := o.shuffled(o.voters())
 	first, sound := voters[0], voters[1:]
 	o.wipe(voters...)
-	o.restoreOnSome(path, voters[:1])
-	first.config.Existing = true // or it would not be allowed to grow
-	o.restart(first)
-	o.write(first)
-	alone := first.picture()
-	for _, m := range sound {
-		o.add(first, m)
-	}
+	alone := o.growFrom(path, first, sound)
 	o.read(o.write(first), o.machines...)
 
 	o.reboot(first)
