@@ -78,11 +78,15 @@ const (
 
 	kindChangeRule kind = 180
 	kindListRules  kind = 181
+
+	// Any higher kind needs cluster version 7.
 )
 
 // since returns the cluster version that brought the kind.
 func (k kind) since() compat.Version {
 	switch {
+	case k > kindListRules:
+		return compat.Seventh
 	case k > kindSkipRevisions:
 		return compat.Sixth
 	case k > kindRegions:

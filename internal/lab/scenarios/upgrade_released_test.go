@@ -112,9 +112,18 @@ func (m *mixed) addReader() *node {
 
 // Promises: upgrade-1.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	rollUnderLoad(t, clustertest.FifthRelease(t), compat.Fifth)
+}
+
+// Promises: upgrade-1.
+func TestRollingUpgradeFromRelease6UnderLoad(t *testing.T) {
+	rollUnderLoad(t, clustertest.SixthRelease(t), compat.Sixth)
+}
+
+func rollUnderLoad(t *testing.T, released string, version compat.Version) {
 	for name, load := range map[string]torture.Load{"open": {Seed: 1, Rate: 400}, "with users": {Seed: 1, Rate: 400, User: "root", Password: rootPassword}} {
 		t.Run(name, func(t *testing.T) {
-			m := startReleased(t, 3, auditOften)
+			m := startBuild(t, released, 3, auditOften)
 			early, late := m.addReader(), m.addReader()
 			first, second, last := m.Node(0), m.Node(1), m.Node(2)
 			ids := m.memberIDs()
@@ -141,7 +150,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 				m.roll(m.current, early, first, second)
 				auditUnder(first)
 				m.awaitLog(first, "the cluster's version stays until")
-				m.expectVersion(compat.Fifth, m.Nodes()...)
+				m.expectVersion(version, m.Nodes()...)
 
 				// Until the version is raised, a replica can go back on its own disk.
 				m.roll(m.released, first, early)

@@ -27,11 +27,11 @@ import (
 
 // TestMakingAReleasesSample adds a release's data to testdata. After a release, list its build here and run:
 //
-//	go test -tags external ./internal/node/backup -run MakingAReleasesSample -record release-6
+//	go test -tags external ./internal/node/backup -run MakingAReleasesSample -record release-7
 func TestMakingAReleasesSample(t *testing.T) {
 	build := map[string]func(testing.TB) string{
 		"release-1": clustertest.FirstRelease, "release-2": clustertest.SecondRelease, "release-3": clustertest.ThirdRelease,
-		"release-4": clustertest.FourthRelease, "release-5": clustertest.FifthRelease,
+		"release-4": clustertest.FourthRelease, "release-5": clustertest.FifthRelease, "release-6": clustertest.SixthRelease,
 	}[*record]
 	if build == nil {
 		t.Skip("only with -record and the name of a release")
@@ -76,6 +76,8 @@ func TestMakingAnArchivesSample(t *testing.T) {
 		build = clustertest.FourthRelease(t)
 	case "archive-release-5":
 		build = clustertest.FifthRelease(t)
+	case "archive-release-6":
+		build = clustertest.SixthRelease(t)
 	case "archive-version-3":
 		build, voterFlags = clustertest.FifthRelease(t), []string{"--hold-cluster-version=3"}
 	default:

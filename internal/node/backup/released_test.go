@@ -23,12 +23,12 @@ import (
 // voters that were killed together, a backup, and a [testimony]. The first voter has all of the history
 // in its log, the second has part of it in its file, and the third was down for the last part.
 // TestMakingAReleasesSample made them. Never replace one; add another.
-var releases = []string{"release-1", "release-2", "release-3", "release-4", "release-5"}
+var releases = []string{"release-1", "release-2", "release-3", "release-4", "release-5", "release-6"}
 
 // Each of archives names a zip file of a read replica's archive and a [testimony]. Release 4 brought archives.
 // The last is from release 5 in a cluster that it held at version 3, where a long entry applied whole.
 // TestMakingAnArchivesSample made them.
-var archives = []string{"archive-release-4", "archive-release-5", "archive-version-3"}
+var archives = []string{"archive-release-4", "archive-release-5", "archive-release-6", "archive-version-3"}
 
 const releaseVoters = 3
 

@@ -15,6 +15,7 @@ func TestEveryServerBuilds(t *testing.T) {
 		"release 3":    ThirdRelease,
 		"release 4":    FourthRelease,
 		"release 5":    FifthRelease,
+		"release 6":    SixthRelease,
 	}
 	for name, build := range servers {
 		t.Run(name, func(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	thirdRelease  = "9055fe2"
 	fourthRelease = "f7ed10af"
 	fifthRelease  = "00fa7121"
+	sixthRelease  = "e5968578"
 )
 
 // FirstRelease returns the path of the first release's binary, built from the
@@ -42,10 +43,16 @@ func FourthRelease(t testing.TB) string {
 	return release(t, fourthRelease)
 }
 
-// FifthRelease is FirstRelease for the fifth release, the only one that can run beside this build.
+// FifthRelease is FirstRelease for the fifth release, the oldest that can run beside this build.
 func FifthRelease(t testing.TB) string {
 	t.Helper()
 	return release(t, fifthRelease)
+}
+
+// SixthRelease is FirstRelease for the sixth release.
+func SixthRelease(t testing.TB) string {
+	t.Helper()
+	return release(t, sixthRelease)
 }
 
 func release(t testing.TB, commit string) string {
