@@ -134,7 +134,12 @@ groups:
       - alert: SwaplineCertificateExpiring
         expr: swapline_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has a {{ $labels.port }} certificate with under two weeks left."}
+        annotations: {summary: "{{ $labels.instance }} has a {{ $labels.port }} certificate or authority with under two weeks left."}
+      - alert: SwaplineReloadFailed
+        expr: swapline_credential_reload_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot use its changed {{ $labels.files }} credential files, so a removal in them has no effect."}
       - alert: SwaplineArchiveBehind
         expr: swapline_archive_lag_seconds > 60
         for: 5m

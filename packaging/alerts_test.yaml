@@ -106,6 +106,15 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="13 days"}', value: 1}]
+  - name: a failed reload alerts, and a rotation that is half done does not
+    interval: 30s
+    input_series:
+      - {series: 'swapline_credential_reload_failed{instance="stuck"}', values: 0 1+0x10}
+      - {series: 'swapline_credential_reload_failed{instance="rotating"}', values: 0 0 0 0 0 0 1 0}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="stuck"}', value: 1}]
   - name: a fleet loses a few leases all the time, and then a third
     interval: 1m
     input_series:

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -35,7 +36,7 @@ func removes(line *kong.Context) bool {
 
 func (c rootClient) changeRule(ctx context.Context, line *kong.Context, rule auth.Rule) error {
 	change := auth.RuleChange{Rule: rule, Remove: removes(line)}
-	if err := change.Validate(); err != nil {
+	if err := change.ValidateRequest(); err != nil {
 		return inWords(err)
 	}
 	_, err := orderOnce(ctx, c, admin.ChangeRule, change)
@@ -97,10 +98,12 @@ func (c *blockCommand) Run(ctx context.Context, line *kong.Context) error {
 	if err := c.changeRule(ctx, line, rule); err != nil {
 		return err
 	}
+	// A misspelt name leaves the real one in, which a script must hear of too.
 	if strings.Contains(c.Name, "*") {
-		fmt.Fprintln(os.Stderr, "Only that very name is blocked, since a block takes no pattern.")
-	} else if unknown == nil && len(before.Roles)+len(before.Rules) == 0 { // a misspelt name leaves the real one in
-		fmt.Fprintln(os.Stderr, "That name is blocked, but it held no role. Does it lack uri: or jwt: at its start?")
+		return errors.New("only that very name is blocked, since a block takes no pattern")
+	}
+	if unknown == nil && len(before.Roles)+len(before.Rules) == 0 {
+		return errors.New("that name is blocked, but it held no role: does it lack uri: or jwt: at its start?")
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"github.com/swapline/swapline/internal/certs"
 )
 
 // clientTLS has the flags of the commands that call a running cluster.
@@ -17,7 +17,7 @@ type clientTLS struct {
 }
 
 func (c clientTLS) config() (*tls.Config, error) {
-	return transport.TLSInfo{TrustedCAFile: c.CACert, CertFile: c.Cert, KeyFile: c.Key}.ClientConfig()
+	return certs.Dialling(c.CACert, c.Cert, c.Key)
 }
 
 // urls gives a scheme to each endpoint that has none.

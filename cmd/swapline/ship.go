@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/swapline/swapline/internal/bucket"
 	"github.com/swapline/swapline/internal/config"
+	"github.com/swapline/swapline/internal/keyfile"
 	"github.com/swapline/swapline/internal/node/archive"
 	"github.com/swapline/swapline/internal/ship"
 )
@@ -68,12 +70,11 @@ func (r archiveReader) openArchive(place string) (_ archive.Source, release func
 }
 
 func readKeys[Key any](path string, parse func(io.Reader) ([]Key, error)) ([]Key, error) {
-	file, err := os.Open(path)
+	text, err := keyfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	return parse(file)
+	return parse(bytes.NewReader(text))
 }
 
 type keygenCommand struct {

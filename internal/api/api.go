@@ -99,8 +99,8 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: pages, Check: s.check, Observer: s.observer.ended, MaxRequest: s.limits.RequestBytes + messageSlack,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, NotTaken: writepath.ErrGivenBack, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
-		LongTokens: opts.Outsiders.JWTs != nil,
-		Burst:      s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
+		LongTokens: opts.Outsiders.JWTs != nil, Retire: s.streams.retire,
+		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {
 		return err

@@ -110,6 +110,8 @@ func (s innerSink) Begin(*pb.WatchResponse, int) error          { return nil }
 func (s innerSink) End(reason error)                            { s.stop(reason) }
 func (s innerSink) LogsInAgain() bool                           { return false }
 func (s innerSink) Resumes() bool                               { return false }
+func (s innerSink) HearsEnd() bool                              { return true }
+func (s innerSink) MayResume() bool                             { return false }
 func (s innerSink) HearsRefusals() bool                         { return true }
 func (s innerSink) HearsOnlyCompaction() bool                   { return false }
 func (s innerSink) Credential() state.Credential                { return s.server.credentialOf(s.call) }

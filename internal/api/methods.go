@@ -122,7 +122,7 @@ func (s *server) methods() map[string]row {
 			precheck: validJSON(admin.ChangeQuota, quota.Change.Validate),
 		}},
 		"Admin/ChangeRule": {rootForCommand, noRate, needsState, resent, logAccounts, &extras{
-			precheck: validJSON(admin.ChangeRule, auth.RuleChange.Validate),
+			precheck: validJSON(admin.ChangeRule, auth.RuleChange.ValidateRequest),
 		}},
 		"Admin/ListRules": {root, noRate, needsState, resent, unlogged, &extras{
 			precheck: validJSON(admin.ListRules, nil),

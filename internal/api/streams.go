@@ -45,6 +45,8 @@ type lasting struct {
 // errLeaving is not one of etcd's errors, after which its Go client would not repeat a single keep-alive.
 var errLeaving = status.Error(codes.Unavailable, "swapline: this replica is stopping")
 
+var errExpiring = status.Error(codes.Unavailable, "swapline: this connection's certificate is about to expire")
+
 func renews(call *rpc.Stream) bool { return call.Method() == pb.Lease_LeaseKeepAlive_FullMethodName }
 
 func newStreams(r *replica.Replica, outsiders identity.Namer) *streams {
@@ -74,7 +76,7 @@ func (s *streams) park(call *rpc.Stream, step func() error, done func()) error {
 }
 
 func (s *streams) add(call *rpc.Stream) error {
-	s.outsiders.Limit(call, tokenOf(call))
+	s.outsiders.Limit(call, tokenOf(call), s.end)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -139,16 +141,33 @@ func (s *streams) watchTokens() (tokens []string) {
 	return tokens
 }
 
+// end is the one way to end a stream from outside its handler. Watchers are first told how far they have got.
+func (s *streams) end(call *rpc.Stream, reason error) {
+	s.mu.Lock()
+	watches := s.open[call].watches
+	s.mu.Unlock()
+	if watches != nil {
+		watches.Move(reason)
+	} else {
+		call.End(reason)
+	}
+}
+
 // sendAway ends a stream of watches or keep-alives as a stop would. Others end by themselves.
 // One whose first answer is awaited is left for a later call.
-func (s *streams) sendAway(call *rpc.Stream) {
+func (s *streams) sendAway(call *rpc.Stream) { s.leave(call, rpctypes.ErrGRPCStopped, errLeaving) }
+
+// retire is sendAway for a client that must connect again with a new certificate.
+func (s *streams) retire(call *rpc.Stream) { s.leave(call, errExpiring, errExpiring) }
+
+func (s *streams) leave(call *rpc.Stream, forWatches, forRenewals error) {
 	s.mu.Lock()
 	stream, open := s.open[call]
 	s.mu.Unlock()
 	if stream.watches != nil {
-		stream.watches.Move(rpctypes.ErrGRPCStopped)
+		s.end(call, forWatches)
 	} else if open && renews(call) && time.Now().After(stream.awaitedUntil) {
-		call.End(errLeaving)
+		s.end(call, forRenewals)
 	}
 }
 
@@ -161,7 +180,7 @@ func (s *streams) close() {
 		if renews(call) {
 			s.sendAway(call)
 		} else if !stream.spared {
-			call.End(rpctypes.ErrGRPCStopped)
+			s.end(call, rpctypes.ErrGRPCStopped)
 		}
 	}
 }
@@ -173,7 +192,7 @@ func (s *streams) endWhenLeaderless(ctx context.Context) {
 		if verdict.ForStream(health.NeedsOwnLeader) == health.Redirect { // which comes first
 			for call := range s.snapshot() {
 				if requiresLeader(call) && verdict.ForStream(leaderClass(call)) == health.Redirect {
-					call.End(rpctypes.ErrGRPCNoLeader)
+					s.end(call, rpctypes.ErrGRPCNoLeader)
 				}
 			}
 		}

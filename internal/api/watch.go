@@ -204,9 +204,13 @@ func (s watchSink) End(err error) {
 
 func (s watchSink) Resumes() bool { return clients.Of(s.call).ReopensWatches }
 
+func (s watchSink) MayResume() bool { return clients.MayBeGo(s.call) }
+
 func (s watchSink) LogsInAgain() bool {
 	return s.Resumes() && !token.IsForeign(auth.Present(tokenOf(s.call), "").Token)
 }
+
+func (s watchSink) HearsEnd() bool { return !clients.Of(s.call).MissesStreamsEnd }
 
 func (s watchSink) HearsRefusals() bool { return !clients.Of(s.call).MissesRefusedWatches }
 

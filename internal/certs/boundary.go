@@ -65,7 +65,7 @@ func (b *Boundary) accept(s *Store, loaded *contents) error {
 		return errWouldShare
 	}
 	b.shared.Store(shared)
-	if other.refused {
+	if errors.Is(other.failure, errWouldShare) {
 		other.stamps = nil // its new files may suit these
 	}
 	return nil

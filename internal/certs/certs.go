@@ -55,7 +55,7 @@ type Store struct {
 
 	mu      *sync.Mutex // shared across a Boundary
 	stamps  []stamp     // of the files that were last tried
-	refused bool        // those files were whole, but would have breached the boundary
+	failure error       // why those files were not taken
 	current *contents
 }
 
@@ -71,7 +71,7 @@ func Open(files Files, logger *slog.Logger) (*Store, error) {
 	files.ClientCert, files.ClientKey = cmp.Or(files.ClientCert, files.Cert), cmp.Or(files.ClientKey, files.Key)
 	s := &Store{files: files, logger: logger, mu: new(sync.Mutex)}
 	s.open.checked, s.open.unchecked = map[*tls.Conn]trackedConn{}, map[*tls.Conn]trackedConn{}
-	s.open.firstExpiry = never
+	s.open.firstDue = never
 	s.open.list, _ = stampOf(files.Revocations)
 	s.stamps = s.stat()
 	loaded, err := load(files, s.admit)
@@ -98,6 +98,17 @@ func (s *Store) Server() *tls.Config {
 
 // Client returns a configuration for one dial. The caller must not change it.
 func (s *Store) Client() *tls.Config { return s.refreshed().client }
+
+// ReloadError returns why the files, as they are now, are not the ones in use. A nil Store has none.
+func (s *Store) ReloadError() error {
+	if s == nil {
+		return nil
+	}
+	s.refreshed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure
+}
 
 // admit is the last check of a handshake, at either end.
 func (s *Store) admit(state tls.ConnectionState) error {
@@ -128,7 +139,7 @@ func (s *Store) latest() *contents {
 	if err == nil {
 		err = s.boundary.accept(s, loaded)
 	}
-	s.refused = errors.Is(err, errWouldShare)
+	s.failure = err
 	if !errors.Is(err, syscall.EMFILE) { // that one is worth another try
 		s.stamps = stamps
 	}

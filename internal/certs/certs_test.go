@@ -140,7 +140,7 @@ func TestNoListOrAuthorityInAFileIsPassedOver(t *testing.T) {
 		expect("one commented out", a+"# "+strings.ReplaceAll(b, "\n", "\n# "), files, true)
 		expect("cut short", a+b[:len(b)/2], files, false)
 		expect("two joined on one line", strings.TrimSpace(a)+b+a, files, false)
-		expect("a byte order mark", "\ufeff"+a+b, files, false)
+		expect("a byte order mark", "\ufeff"+a+b, files, true)
 	}
 	block, _ := pem.Decode([]byte(lists[0]))
 	expect("DER", string(block.Bytes), Files{Revocations: path}, true)

@@ -23,7 +23,7 @@ func TestClientsWithOneCertificateShareItsVerification(t *testing.T) {
 	s, client := open(t, ca.Issue(t, "server"), Files{Authorities: ca.CertFile}), ca.Issue(t, "client")
 	s.open.scheduled = true
 	first, second := accept(t, s.Server(), client.Trusting(ca)), accept(t, s.Server(), client.Trusting(ca))
-	firstChains, secondChains := s.Track(first, nil), s.Track(second, nil)
+	firstChains, secondChains := s.Track(first, nil, nil), s.Track(second, nil, nil)
 	leaf := firstChains[0][0]
 	if !leaf.Equal(client.Leaf) || secondChains[0][0] != leaf {
 		t.Errorf("the second connection was verified anew, or the first as %q", leaf.Subject.CommonName)

@@ -3,7 +3,9 @@ package certs
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -33,9 +35,26 @@ func checkDates(path string, config *tls.Config) error {
 	return nil
 }
 
-// Expiry returns when the first of the certificates that this side shows expires.
+// Expiry returns when this side's connections begin to fail unless a file is replaced: at the end
+// of a certificate that it shows or of that one's issuers, or of the last authority that it trusts.
 func (s *Store) Expiry() time.Time {
-	current := s.latest()
-	listening, dialling := current.server.Certificates[0].Leaf.NotAfter, current.client.Certificates[0].Leaf.NotAfter
-	return earlier(listening, dialling)
+	c := s.latest()
+	expiry := earlier(c.expiryOfOwn(c.server.Certificates[0]), c.expiryOfOwn(c.client.Certificates[0]))
+	if len(c.authorities) == 0 {
+		return expiry
+	}
+	last := slices.MaxFunc(c.authorities, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	return earlier(expiry, last.NotAfter)
+}
+
+// expiryOfOwn goes by the certificate's own file if it is not from one of this side's authorities.
+func (c *contents) expiryOfOwn(own tls.Certificate) time.Time {
+	issuers := issuersOf(own)
+	chains, err := own.Leaf.Verify(x509.VerifyOptions{
+		Roots: poolOf(c.authorities), Intermediates: poolOf(issuers), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+	})
+	if err != nil {
+		return c.expiryOfChain(append([]*x509.Certificate{own.Leaf}, issuers...))
+	}
+	return c.expiryOf(chains)
 }

@@ -24,7 +24,7 @@ func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 
 		closed := make(chan string, 3)
 		for _, client := range []certstest.Pair{oldClient, oldIssuer.Issue(t, "its client"), ca.Issue(t, "new client")} {
-			s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { closed <- client.Leaf.Subject.CommonName })
+			s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { closed <- client.Leaf.Subject.CommonName }, nil)
 		}
 		time.Sleep(10 * time.Minute)
 		certstest.Replace(t, authorities, certstest.Bundle(t, ca.Renew(t))) // or all three would end with it
@@ -43,5 +43,33 @@ func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 		s.open.mu.Lock()
 		defer s.open.mu.Unlock()
 		clear(s.open.checked) // which stops the timer, even after a failure
+	})
+}
+
+func TestConnectionsAreRetiredAtScatteredTimesBeforeTheirCertificateEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 30
+		ca := certstest.Authority(t, "ca")
+		s, client := open(t, ca.Issue(t, "server"), Files{Authorities: certstest.Bundle(t, ca)}), ca.Issue(t, "client")
+		notices := make(chan time.Duration, 2*count)
+		for range count {
+			retire := func() { notices <- time.Until(client.Leaf.NotAfter) }
+			s.Track(accept(t, s.Server(), client.Trusting(ca)), func() {}, retire)
+		}
+		time.Sleep(2 * time.Hour)
+		if len(notices) != count {
+			t.Fatalf("%d connections were retired %d times", count, len(notices))
+		}
+		times := map[time.Duration]bool{}
+		for range count {
+			notice := <-notices
+			times[notice] = true
+			if notice < longestNotice/2-time.Second || notice > longestNotice {
+				t.Errorf("one was retired %v before its end", notice)
+			}
+		}
+		if len(times) < count/3 {
+			t.Errorf("all were retired at %d times", len(times))
+		}
 	})
 }

@@ -18,7 +18,7 @@ func TestConnectionsAreHeldUntilALateListHasClosedTheRevoked(t *testing.T) {
 	stolen, list := ca.Issue(t, "stolen"), ca.Revoke(t)
 	s := open(t, ca.Issue(t, "server"), Files{Authorities: certstest.Bundle(t, ca), Revocations: list})
 	var closed atomic.Bool
-	s.Track(accept(t, s.Server(), stolen.Trusting(ca)), func() { closed.Store(true) })
+	s.Track(accept(t, s.Server(), stolen.Trusting(ca)), func() { closed.Store(true) }, nil)
 	if s.Hold() != nil {
 		t.Fatal("connections are held with no change")
 	}

@@ -6,10 +6,10 @@ import (
 	"crypto/fips140"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"fmt"
-	"os"
 	"slices"
+
+	"github.com/swapline/swapline/internal/keyfile"
 )
 
 // contents is one consistent reading of a set of Files.
@@ -50,10 +50,7 @@ func load(files Files, admit func(tls.ConnectionState) error) (*contents, error)
 	if c.authorities, err = loadAuthorities(files.Authorities); err != nil {
 		return nil, err
 	}
-	pool := x509.NewCertPool()
-	for _, authority := range c.authorities {
-		pool.AddCert(authority)
-	}
+	pool := poolOf(c.authorities)
 	c.client.RootCAs, c.server.ClientCAs = pool, pool
 	c.server.ClientAuth = tls.RequireAndVerifyClientCert
 	// Peers connect seldom. In FIPS mode, crypto/tls has further rules for chains.
@@ -61,6 +58,14 @@ func load(files Files, admit func(tls.ConnectionState) error) (*contents, error)
 		c.verifyThrough(newChainCache(c.authorities, pool), admit)
 	}
 	return c, nil
+}
+
+func poolOf(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }
 
 // verifyThrough leaves it to chains to verify the certificates of those who connect.
@@ -96,9 +101,9 @@ func loadPair(cert, key string) ([]tls.Certificate, error) {
 
 // readPair is tls.LoadX509KeyPair, but refuses a chain that is cut short.
 func readPair(cert, key string) (none tls.Certificate, _ error) {
-	chain, chainErr := os.ReadFile(cert)
-	private, keyErr := os.ReadFile(key)
-	_, blocksErr := pemBlocks(chain, "CERTIFICATE")
+	chain, chainErr := keyfile.Read(cert)
+	private, keyErr := keyfile.Read(key)
+	_, blocksErr := keyfile.Blocks(chain, "CERTIFICATE")
 	if err := cmp.Or(chainErr, keyErr, blocksErr); err != nil {
 		return none, err
 	}
@@ -106,11 +111,11 @@ func readPair(cert, key string) (none tls.Certificate, _ error) {
 }
 
 func loadAuthorities(path string) ([]*x509.Certificate, error) {
-	text, err := os.ReadFile(path)
+	text, err := keyfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := pemBlocks(text, "CERTIFICATE")
+	blocks, err := keyfile.Blocks(text, "CERTIFICATE")
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -122,26 +127,4 @@ func loadAuthorities(path string) ([]*x509.Certificate, error) {
 		return nil, fmt.Errorf("%s holds no certificate in PEM form", path)
 	}
 	return authorities, nil
-}
-
-// pemBlocks returns every block of a kind, or fails. Alone, pem.Decode passes over
-// a broken one in silence, and the certificates that it revokes would be let in.
-func pemBlocks(text []byte, kind string) (blocks [][]byte, err error) {
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == kind {
-			blocks = append(blocks, block.Bytes)
-		}
-	}
-	begun := 0
-	for line := range bytes.Lines(text) {
-		uncommented, _, _ := bytes.Cut(line, []byte("#"))
-		begun += bytes.Count(uncommented, []byte("-----BEGIN "+kind+"-----"))
-	}
-	if last := bytes.TrimSpace(text[bytes.LastIndexByte(text, '\n')+1:]); len(last) > 0 && len(blocks) > 0 && bytes.HasPrefix([]byte("-----BEGIN "+kind+"----"), last) {
-		begun++ // it ends inside a BEGIN line
-	}
-	if len(blocks) < begun {
-		return nil, fmt.Errorf("only %d of its %d %s blocks can be read: each must be whole, with its BEGIN and END alone on their lines", len(blocks), begun, kind)
-	}
-	return blocks, nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -13,15 +14,20 @@ import (
 // recheckEvery, with the time to read the files, is how long a connection stays open once they no longer admit its certificate.
 const recheckEvery = 250 * time.Millisecond
 
+// A connection is retired when a third to a sixth of the time that its certificate had left remains, but no sooner
+// than longestNotice before the end. An end that has not renewed by then comes back, and is retired again while
+// that would give it leastNotice.
+const longestNotice, leastNotice = time.Minute, 2 * recheckEvery
+
 // openConns are the connections that a Store checks again whenever it loads new files, and when their certificates
 // expire. One timer serves them all. Until one of those happens, an old connection costs nothing.
 type openConns struct {
-	mu          sync.Mutex
-	checked     map[*tls.Conn]trackedConn
-	unchecked   map[*tls.Conn]trackedConn // a handshake may have used files that are already out of date
-	reloads     uint64                    // the Store's, when the checked were checked
-	firstExpiry time.Time                 // none of the checked expires before it
-	scheduled   bool
+	mu        sync.Mutex
+	checked   map[*tls.Conn]trackedConn
+	unchecked map[*tls.Conn]trackedConn // a handshake may have used files that are already out of date
+	reloads   uint64                    // the Store's, when the checked were checked
+	firstDue  time.Time                 // none of the checked expires or retires before it
+	scheduled bool
 
 	// list is the revocation list's stamp as the last recheck began. Only rechecks use it.
 	list stamp
@@ -29,15 +35,29 @@ type openConns struct {
 
 type trackedConn struct {
 	hangUp func()
+	retire func()                // nil once it has been called
 	chains [][]*x509.Certificate // as they were verified when it began
 	expiry time.Time             // zero until it has been checked
+	due    time.Time             // for retirement, or else the expiry
+}
+
+// expectExpiry draws the time to retire, so that a fleet whose certificates end together does not reconnect together.
+func (c *trackedConn) expectExpiry(expiry time.Time) {
+	if expiry.Equal(c.expiry) {
+		return
+	}
+	c.expiry, c.due = expiry, expiry
+	if notice := min(time.Until(expiry)/3, longestNotice); c.retire != nil && notice >= leastNotice {
+		c.due = expiry.Add(-notice + rand.N(notice/2))
+	}
 }
 
 // Track has hangUp called, once and from another goroutine, if the other end's certificate
-// expires, is revoked or loses its authority. The handshake must be just over. A nil Store tracks nothing.
+// expires, is revoked or loses its authority. Shortly before an expiry it calls retire in the same way, unless that
+// is nil, so that the other end can move to a new connection. The handshake must be just over. A nil Store tracks nothing.
 //
 // It returns the verified chains, which the state of a client's connection may lack.
-func (s *Store) Track(conn *tls.Conn, hangUp func()) (chains [][]*x509.Certificate) {
+func (s *Store) Track(conn *tls.Conn, hangUp, retire func()) (chains [][]*x509.Certificate) {
 	state := conn.ConnectionState()
 	if s == nil || s.files.Authorities == "" && s.files.Revocations == "" {
 		return state.VerifiedChains
@@ -51,7 +71,7 @@ func (s *Store) Track(conn *tls.Conn, hangUp func()) (chains [][]*x509.Certifica
 	o := &s.open
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.unchecked[conn] = trackedConn{hangUp: hangUp, chains: state.VerifiedChains}
+	o.unchecked[conn] = trackedConn{hangUp: hangUp, retire: retire, chains: state.VerifiedChains}
 	s.scheduleRecheck()
 	return state.VerifiedChains
 }
@@ -97,7 +117,9 @@ func (s *Store) recheck() {
 		state.VerifiedChains = c.chains
 		expiry, err := current.admitsUntil(state)
 		if err == nil {
-			s.open.noteExpiry(c.conn, expiry)
+			if s.open.noteExpiry(c.conn, expiry) {
+				c.retire()
+			}
 			continue
 		}
 		closed, reason = closed+1, err
@@ -114,18 +136,18 @@ type openConn struct {
 	trackedConn
 }
 
-// due returns the new connections and the expired ones, or all if files have been loaded since the last call.
+// due returns the new connections and those that expire or retire, or all if files have been loaded since the last call.
 func (o *openConns) due(reloads uint64) (due []openConn) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now, reloaded := time.Now(), reloads != o.reloads
-	if reloaded || now.After(o.firstExpiry) {
-		o.reloads, o.firstExpiry = reloads, never
+	if reloaded || now.After(o.firstDue) {
+		o.reloads, o.firstDue = reloads, never
 		for conn, c := range o.checked {
-			if reloaded || now.After(c.expiry) {
+			if reloaded || now.After(c.due) {
 				due = append(due, openConn{conn, c})
 			} else {
-				o.firstExpiry = earlier(o.firstExpiry, c.expiry)
+				o.firstDue = earlier(o.firstDue, c.due)
 			}
 		}
 	}
@@ -138,14 +160,19 @@ func (o *openConns) due(reloads uint64) (due []openConn) {
 }
 
 // noteExpiry follows a check that a connection has passed, unless it has closed meanwhile.
-func (o *openConns) noteExpiry(conn *tls.Conn, expiry time.Time) {
+func (o *openConns) noteExpiry(conn *tls.Conn, expiry time.Time) (retires bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if c, open := o.checked[conn]; open {
-		c.expiry = expiry
-		o.checked[conn] = c
-		o.firstExpiry = earlier(o.firstExpiry, expiry)
+	c, open := o.checked[conn]
+	if !open {
+		return false
 	}
+	c.expectExpiry(expiry)
+	if retires = c.retire != nil && time.Now().After(c.due); retires {
+		c.retire, c.due = nil, expiry
+	}
+	o.checked[conn], o.firstDue = c, earlier(o.firstDue, c.due)
+	return retires
 }
 
 // admitsUntil repeats the checks of a handshake that depend on the files or on the time.

@@ -31,7 +31,7 @@ func TestHandshakeThatCrossesARevocationIsCheckedAgain(t *testing.T) {
 	certstest.Replace(t, list, ca.Revoke(t, stolen))
 	s.recheck()
 	hangUps := 0
-	s.Track(conn, func() { hangUps++ })
+	s.Track(conn, func() { hangUps++ }, nil)
 	s.recheck()
 	s.recheck()
 	if hangUps != 1 {
@@ -45,9 +45,9 @@ func TestOpenConnectionsAreCheckedOnlyWhenFilesChange(t *testing.T) {
 	s := open(t, ca.Issue(t, "server"), Files{Authorities: certstest.Bundle(t, ca), Revocations: list})
 	s.open.scheduled = true
 	hangUps := 0
-	s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { hangUps++ })
+	s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { hangUps++ }, nil)
 	gone := accept(t, s.Server(), client.Trusting(ca))
-	s.Track(gone, func() { t.Error("a closed connection was still tracked") })
+	s.Track(gone, func() { t.Error("a closed connection was still tracked") }, nil)
 	s.recheck()
 	s.Forget(gone)
 	if due := s.open.due(s.reloads.Load()); len(due) > 0 || hangUps > 0 {
@@ -67,7 +67,7 @@ func TestARevocationLeavesMostOfItsTimeForReadingTheList(t *testing.T) {
 		s := open(t, ca.Issue(t, "server"), Files{Authorities: certstest.Bundle(t, ca), Revocations: list})
 		for _, name := range []string{"at any moment", "just after a look"} {
 			client, closed := ca.Issue(t, name), make(chan struct{})
-			s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { close(closed) })
+			s.Track(accept(t, s.Server(), client.Trusting(ca)), func() { close(closed) }, nil)
 			certstest.Replace(t, list, ca.Revoke(t, client))
 			revoked := time.Now()
 			if <-closed; time.Since(revoked) > 500*time.Millisecond {

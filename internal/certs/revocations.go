@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/swapline/swapline/internal/keyfile"
 )
 
 // revocations has the revoked serial numbers under each issuer.
@@ -34,16 +36,17 @@ func loadRevocations(path string) (revocations, error) {
 	if path == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(path)
+	saved, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	lists, err := pemBlocks(text, "X509 CRL")
+	text := keyfile.Clean(saved)
+	lists, err := keyfile.Blocks(text, "X509 CRL")
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if lists == nil {
-		lists = [][]byte{text} // etcd takes DER
+		lists = [][]byte{saved} // etcd takes DER
 	} else if bytes.IndexByte(text, 0) >= 0 { // every list in DER or UTF-16 has one
 		return nil, fmt.Errorf("%s holds binary data beside its PEM blocks: convert each list to PEM, as plain text", path)
 	}

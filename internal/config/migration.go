@@ -1,15 +1,13 @@
 package config
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-
+	"github.com/swapline/swapline/internal/certs"
 	"github.com/swapline/swapline/internal/migrate/etcd"
 )
 
@@ -43,23 +41,22 @@ func (m Migration) checkSource() error {
 func (m Migration) OpenSource() (source etcd.Settings, err error) {
 	source = etcd.Settings{Endpoints: m.MigrateFrom.Strings(), User: m.MigrateUser}
 	if m.MigrateFrom.anyTLS() {
-		if source.TLS, err = (transport.TLSInfo{TrustedCAFile: m.MigrateCACert, CertFile: m.MigrateCert, KeyFile: m.MigrateKey}).ClientConfig(); err != nil {
+		if source.TLS, err = certs.Dialling(m.MigrateCACert, m.MigrateCert, m.MigrateKey); err != nil {
 			return source, fmt.Errorf("TLS for etcd (--migrate-cacert and its companions): %w", err)
 		}
 	}
 	if m.MigrateCert != "" {
-		pair, err := tls.LoadX509KeyPair(m.MigrateCert, m.MigrateKey)
+		source.CertifiedUser, err = certs.CommonName(m.MigrateCert, m.MigrateKey)
 		if err != nil {
 			return source, fmt.Errorf("--migrate-cert and --migrate-key: %w", err)
 		}
-		source.CertifiedUser = pair.Leaf.Subject.CommonName
 	}
 	if m.MigratePasswordFile != "" {
 		password, err := os.ReadFile(m.MigratePasswordFile)
 		if err != nil {
 			return source, fmt.Errorf("--migrate-password-file: %w", err)
 		}
-		source.Password = strings.TrimRight(string(password), "\r\n")
+		source.Password = strings.TrimRight(strings.TrimPrefix(string(password), "\ufeff"), "\r\n")
 	}
 	return source, nil
 }

@@ -208,9 +208,26 @@ func (s *Settings) GuardsLoopback() bool {
 	return !s.PeerTrustLocalUsers && slices.ContainsFunc(s.ListenPeerURLs, func(u URL) bool { return u.ip().IsLoopback() })
 }
 
-// PlainOffLoopback returns the client and peer URLs at which other machines can connect without TLS.
-func (s *Settings) PlainOffLoopback() URLs {
-	return slices.DeleteFunc(slices.Concat(s.clientURLs(), s.ListenPeerURLs), func(u URL) bool { return u.TLS || u.Unix || u.ip().IsLoopback() })
+// OpenOffLoopback returns the client and peer URLs at which other machines can connect without a certificate.
+func (s *Settings) OpenOffLoopback() URLs {
+	return slices.Concat(s.clientURLs().open(s.TrustedCAFile), s.ListenPeerURLs.open(s.PeerTrustedCAFile))
+}
+
+// open returns the URLs at which other machines need no certificate, given the file of authorities for them.
+func (urls URLs) open(authorities string) URLs {
+	return slices.DeleteFunc(slices.Clone(urls), func(u URL) bool {
+		return u.TLS && authorities != "" || u.Unix || u.ip().IsLoopback()
+	})
+}
+
+// checkPeerPort refuses a way round the clients' certificates: whoever can use the peer port has the whole store.
+func (s *Settings) checkPeerPort() error {
+	open := s.ListenPeerURLs.open(s.PeerTrustedCAFile)
+	if len(open) == 0 || s.TrustedCAFile == "" || !s.clientURLs().anyTLS() {
+		return nil
+	}
+	return fmt.Errorf("clients need a certificate, but anyone can connect to %s as a replica, and so read and change every key: "+
+		"use https with --peer-trusted-ca-file, or listen on loopback", open)
 }
 
 // PeerExposure explains how someone other than a replica could use the peer

@@ -56,6 +56,9 @@ func readUpToCall(accepted *countedConn, secure *tls.Conn) []byte {
 	}
 }
 
+// retire has the client move to a new connection, while the calls on this one can still finish.
+func (c *conn) retire() { c.dismiss(c.server.opts.Retire) }
+
 // dismiss takes mu itself.
 func (c *conn) dismiss(leave func(*Stream)) {
 	var lasting []*Stream

@@ -23,7 +23,7 @@ type holdingTracker struct {
 
 func (h *holdingTracker) Forget(*tls.Conn) {}
 
-func (h *holdingTracker) Track(_ *tls.Conn, hangUp func()) [][]*x509.Certificate {
+func (h *holdingTracker) Track(_ *tls.Conn, hangUp, _ func()) [][]*x509.Certificate {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.hangUps = append(h.hangUps, hangUp)

@@ -17,9 +17,10 @@ import (
 
 // A Tracker may end a TLS connection after its handshake, as when the client's certificate is revoked.
 type Tracker interface {
-	// Track must not call hangUp itself, nor hold a lock that Forget needs while hangUp runs.
+	// Track must not call hangUp or retire itself, nor hold a lock that Forget needs while they run.
+	// retire, which may be nil, is for a connection that is soon to be hung up on.
 	// It returns the client's verified chains, which the connection's own state may lack.
-	Track(conn *tls.Conn, hangUp func()) [][]*x509.Certificate
+	Track(conn *tls.Conn, hangUp, retire func()) [][]*x509.Certificate
 	// Forget is called when the connection closes.
 	Forget(conn *tls.Conn)
 	// Hold returns nil, or a context until whose end no connection may be served.
@@ -82,7 +83,7 @@ func (s *Server) greetTLS(accepted *countedConn, from Listener) error {
 	if from.Tracker != nil {
 		accepted.tracker = from.Tracker
 		accepted.forget = func() { from.Tracker.Forget(secure) }
-		from.Tracker.Track(secure, func() { accepted.Close() })
+		from.Tracker.Track(secure, func() { accepted.Close() }, nil)
 	}
 	return s.http1.take(secure)
 }

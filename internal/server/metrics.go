@@ -22,6 +22,15 @@ func (s Server) declareMetrics(registry prometheus.Registerer) {
 			expiry = func() float64 { return float64(store.Expiry().Unix()) }
 		}
 		labelled(prometheus.Labels{"port": use}).GaugeFunc("swapline_certificate_expiry_timestamp_seconds",
-			"When the first of the certificates that this replica shows there expires; +Inf if it has none.", expiry)
+			"When a certificate that this replica shows there expires, or its issuer, or the last authority; +Inf if it has none.",
+			expiry)
+	}
+	for files, failure := range map[string]func() error{
+		"client": s.Certificates.Client.ReloadError, "peer": s.Certificates.Peer.ReloadError,
+		"jwt": s.Certificates.Outsiders.JWTs.ReloadError,
+	} {
+		labelled(prometheus.Labels{"files": files}).GaugeFunc("swapline_credential_reload_failed",
+			"1 while changed files of certificates, revocations or keys cannot be used, so that the earlier ones hold.",
+			func() float64 { return metric.Flag(failure() != nil) })
 	}
 }

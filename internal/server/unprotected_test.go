@@ -13,7 +13,7 @@ import (
 
 // Promises: access-4.
 func TestUnprotectedListenerIsWarnedOfOnce(t *testing.T) {
-	const warning = "neither TLS nor authentication"
+	const warning = "neither mutual TLS nor authentication"
 	for name, c := range map[string]struct {
 		flag      string // which also listens on the wildcard
 		tls, auth bool

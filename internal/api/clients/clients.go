@@ -25,6 +25,8 @@ type Profile struct {
 	WatchRetry, KeepAliveRetry time.Duration
 	// MissesRefusedWatches is set if it cannot go on after a refused create.
 	MissesRefusedWatches bool
+	// MissesStreamsEnd is set if its caller waits for ever once a watch stream has ended.
+	MissesStreamsEnd bool
 	// ResendsWrites is set if it sends a write again after Unavailable, although that may have been applied.
 	ResendsWrites bool
 	// ResendsOnlyUnsentTxns is set if it sends a refused Range again, but a transaction only if that seems never to have left.
@@ -45,7 +47,12 @@ var (
 	python = Profile{MissesRefusedWatches: true}
 	// After a refused watch, npm's etcd3 never sends its next create.
 	node = Profile{MissesRefusedWatches: true, ResendsWrites: true, ShunsFailingEndpoints: true}
+	// etcd3gw reads a watch in a thread, which dies in silence at a line of JSON that has no result.
+	etcd3gw = Profile{MissesStreamsEnd: true}
 )
+
+// GatewayAgent is the header in which the JSON gateway passes on its caller's User-Agent, or else NoAgent.
+const GatewayAgent, NoAgent = "gateway-user-agent", "none"
 
 // A Call has request headers.
 type Call interface{ Metadata(name string) string }
@@ -60,6 +67,10 @@ func Of(call Call) Profile {
 		return node
 	case strings.Contains(agent, "grpc-python"):
 		return python
+	}
+	// etcd3gw has only its HTTP library's name. One with none is not known to be any better.
+	if agent := call.Metadata(GatewayAgent); agent == NoAgent || strings.HasPrefix(agent, "python-requests/") {
+		return etcd3gw
 	}
 	return unknown
 }

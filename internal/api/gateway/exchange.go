@@ -15,9 +15,11 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/rpc"
@@ -66,6 +68,8 @@ func (g *Gateway) begin(w http.ResponseWriter, r *http.Request) (*exchange, erro
 		return nil, refusal.TooMany(refusal.Gateway)
 	}
 	x := &exchange{ResponseWriter: w, gateway: g, place: place, control: http.NewResponseController(w), caller: rpc.Caller{Address: r.RemoteAddr}}
+	agent := cmp.Or(r.UserAgent(), clients.NoAgent)
+	x.caller.Metadata = []hpack.HeaderField{{Name: clients.GatewayAgent, Value: agent}}
 	// An HTTP/2 connection has an account. One of HTTP/1 has one request at a time.
 	if stream := rpc.StreamOf(r.Context()); stream != nil {
 		x.caller.Account, x.part = stream.Account(), piece

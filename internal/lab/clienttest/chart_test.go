@@ -260,6 +260,8 @@ func TestTheChartRefusesBadValues(t *testing.T) {
 		"storeID=":                           "storeID is not set",
 		"storeID=3f9c":                       "/storeID",
 		"voters.count=2":                     "/voters/count",
+		"clientsFrom=null":                   "clientsFrom",
+		"tls.enabled=null":                   "enabled",
 		"voters.cuont=3":                     "cuont",
 		"dataSize=32":                        "/dataSize",
 		"spares.after=soon":                  "/spares/after",

@@ -78,7 +78,7 @@ func (n Namer) recall(call *rpc.Stream, token string) *verdict {
 func (n Namer) verdict(call *rpc.Stream, token string) *verdict {
 	known := n.recall(call, token)
 	if known == nil {
-		known = n.JWTs.judge(token)
+		known = n.JWTs.judge(call.Context(), token)
 		call.Memo().Store(known)
 	}
 	return known
@@ -107,8 +107,8 @@ func certified(call *rpc.Stream) auth.Credential {
 // ThroughGateway reports whether a call is from a JSON gateway, which shows its own certificate for all its callers.
 func ThroughGateway(call *rpc.Stream) bool { return call.Metadata("grpcgateway-accept") != "" }
 
-// Limit ends a call that may last long once its JWT is no longer valid. It may check a signature.
-func (n Namer) Limit(call *rpc.Stream, token string) {
+// Limit has end called once the JWT of a call that may last long is no longer valid. It may check a signature.
+func (n Namer) Limit(call *rpc.Stream, token string, end func(*rpc.Stream, error)) {
 	if !n.takes(token) {
 		return
 	}
@@ -118,7 +118,7 @@ func (n Namer) Limit(call *rpc.Stream, token string) {
 		trusted, until = known.key.trusted, known.until
 	}
 	valid, release := context.WithDeadline(trusted, until)
-	spare := context.AfterFunc(valid, func() { call.End(clientwire.ErrTokenEnded) })
+	spare := context.AfterFunc(valid, func() { end(call, clientwire.ErrTokenEnded) })
 	context.AfterFunc(call.Context(), func() {
 		spare()
 		release()

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,12 +17,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swapline/swapline/internal/activity"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
 const (
-	bearer       = "Bearer "
+	bearer       = "bearer "
 	mostJWTBytes = 16 << 10
 	// clockSlack is how far the issuer's clock may be ahead. An expiry gets no slack.
 	clockSlack = time.Minute
@@ -56,6 +58,12 @@ type Verifier struct {
 	keys atomic.Pointer[[]*key]
 	// keysText is what the file last had. Only followKeys uses it, once the Verifier is made.
 	keysText []byte
+	// failure is why the file, as it was last read, is not in use.
+	failure atomic.Pointer[error]
+
+	// turns has an element for each signature that may be checked now. Anybody can ask for a check, which costs as much
+	// as a hundred reads, so checks get a part of the processors and give way to other work.
+	turns chan *cores.Turn
 
 	// passed serves callers who have no connection of their own, as behind a proxy. It holds no JWT, only digests.
 	mu          sync.RWMutex
@@ -83,18 +91,30 @@ func (v *verdict) size() int { return verdictBytes + len(v.credential.Token) }
 func NewVerifier(issuer Issuer, logger *slog.Logger) (*Verifier, error) {
 	v := &Verifier{issuer: issuer, logger: logger, passed: map[digest]*verdict{}}
 	v.complaints.Interval = complaintInterval
+	v.turns = make(chan *cores.Turn, max(cores.Most()/2, 1))
+	for range cap(v.turns) {
+		v.turns <- &cores.Turn{Rank: cores.Upkeep}
+	}
 	v.keys.Store(new([]*key))
 	if _, err := v.loadKeys(); err != nil {
 		return nil, err
 	}
-	if len(*v.keys.Load()) == 0 {
-		return nil, fmt.Errorf("%s has no key for signatures", issuer.KeysFile)
-	}
 	return v, nil
 }
 
-// mayBeJWT goes by the first letter, which encodes a brace. Swapline's own tokens begin with a digit.
-func mayBeJWT(token string) bool { return strings.HasPrefix(strings.TrimPrefix(token, bearer), "e") }
+// withoutScheme takes off the word that HTTP puts before a token, in any letter case.
+func withoutScheme(token string) string {
+	if len(token) >= len(bearer) && strings.EqualFold(token[:len(bearer)], bearer) {
+		return token[len(bearer):]
+	}
+	return token
+}
+
+// mayBeJWT goes by the first letter, which encodes a brace, or white space before one. Swapline's own tokens begin with a digit.
+func mayBeJWT(token string) bool {
+	token = withoutScheme(token)
+	return token != "" && strings.IndexByte("eICD", token[0]) >= 0
+}
 
 // recall returns nil unless the JWT has passed, and still would.
 func (v *Verifier) recall(token string) *verdict {
@@ -112,8 +132,11 @@ func (v *Verifier) recall(token string) *verdict {
 }
 
 // judge checks a JWT. A client is never told why one is refused, so the log is.
-func (v *Verifier) judge(token string) *verdict {
-	passed, err := v.check(strings.TrimPrefix(token, bearer))
+func (v *Verifier) judge(ctx context.Context, token string) *verdict {
+	passed, err := v.check(ctx, withoutScheme(token))
+	if err != nil && ctx.Err() != nil { // the connection's next call must not inherit that
+		return &verdict{credential: auth.Invalid}
+	}
 	if err != nil {
 		v.complaints.Do(func() { v.logger.Warn("refused a JWT", activity.Clipped("reason", err.Error())) })
 		return &verdict{credential: auth.Invalid, until: time.Now().Add(refusalLife)}
@@ -141,7 +164,8 @@ func (v *Verifier) remember(sum digest, passed *verdict) {
 	v.passed[sum] = passed
 }
 
-func (v *Verifier) check(token string) (*verdict, error) {
+// check tries the claims first, so that a fleet whose JWTs have expired is refused cheaply.
+func (v *Verifier) check(ctx context.Context, token string) (*verdict, error) {
 	if len(token) > mostJWTBytes {
 		return nil, fmt.Errorf("it has over %d bytes", mostJWTBytes)
 	}
@@ -149,30 +173,60 @@ func (v *Verifier) check(token string) (*verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, k := range *v.keys.Load() {
-		var claims jwt.Claims
-		if k.fits(parsed.Headers[0]) && parsed.Claims(k.Key, &claims) == nil {
-			return v.checkClaims(claims, k)
-		}
+	var claims jwt.Claims
+	if err := parsed.UnsafeClaimsWithoutVerification(&claims); err != nil {
+		return nil, fmt.Errorf("its claims are malformed: %w", err)
 	}
-	return nil, errors.New("none of the keys has signed it, or its claims are malformed")
+	credential, err := v.checkClaims(claims)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := v.signerOf(ctx, parsed)
+	if err != nil {
+		return nil, err
+	}
+	passed := &verdict{credential: credential, until: claims.Expiry.Time(), key: signer}
+	if !passed.holds() { // it may have waited long for its turn
+		return nil, errors.New("it has just expired, or lost its key")
+	}
+	return passed, nil
 }
 
-func (v *Verifier) checkClaims(claims jwt.Claims, signer *key) (*verdict, error) {
+func (v *Verifier) signerOf(ctx context.Context, parsed *jwt.JSONWebToken) (*key, error) {
+	var turn *cores.Turn
+	select {
+	case turn = <-v.turns:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	defer func() { v.turns <- turn }()
+	for _, k := range *v.keys.Load() {
+		if !k.fits(parsed.Headers[0]) {
+			continue
+		}
+		turn.Stride()
+		if parsed.Claims(k.Key) == nil {
+			return k, nil
+		}
+	}
+	return nil, errors.New("none of the keys has signed it")
+}
+
+func (v *Verifier) checkClaims(claims jwt.Claims) (none auth.Credential, _ error) {
 	expected := jwt.Expected{Issuer: v.issuer.Name, AnyAudience: jwt.Audience{v.issuer.Audience}}
 	if err := claims.ValidateWithLeeway(expected, clockSlack); err != nil {
-		return nil, err
+		return none, err
 	}
 	credential := auth.Outsider(auth.JWTSource, claims.Subject)
 	switch {
 	case claims.Expiry == nil:
-		return nil, errors.New("it has no expiry (exp)")
+		return none, errors.New("it has no expiry (exp)")
 	case !time.Now().Before(claims.Expiry.Time()):
-		return nil, jwt.ErrExpired
+		return none, jwt.ErrExpired
 	case credential == auth.Invalid:
-		return nil, fmt.Errorf("its subject (sub) must have 1 to %d bytes", auth.MaxOutsideBytes)
+		return none, fmt.Errorf("its subject (sub) must have 1 to %d bytes", auth.MaxOutsideBytes)
 	case strings.ContainsRune(claims.Subject, utf8.RuneError): // decoding has made one name of several
-		return nil, errors.New("its subject (sub) is not UTF-8")
+		return none, errors.New("its subject (sub) is not UTF-8")
 	}
-	return &verdict{credential: credential, until: claims.Expiry.Time(), key: signer}, nil
+	return credential, nil
 }

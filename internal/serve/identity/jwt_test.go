@@ -70,12 +70,12 @@ func TestOnlyTheIssuersOwnLiveJWTForThisAudienceNamesACaller(t *testing.T) {
 		"too long":            with(func(c *jwt.Claims) { c.ID = strings.Repeat("i", mostJWTBytes) }),
 		"no JWT":              "e",
 	} {
-		if got := v.judge(token).credential; got != auth.Invalid || v.recall(token) != nil {
+		if got := v.judge(t.Context(), token).credential; got != auth.Invalid || v.recall(token) != nil {
 			t.Errorf("%s gave %+v", name, got)
 		}
 	}
 	token := "Bearer " + key.Sign(good)
-	if got := v.judge(token).credential; got != auth.Outsider(auth.JWTSource, "m-1") || v.recall(token) == nil {
+	if got := v.judge(t.Context(), token).credential; got != auth.Outsider(auth.JWTSource, "m-1") || v.recall(token) == nil {
 		t.Errorf("a valid one gave %+v", got)
 	}
 }
@@ -85,7 +85,7 @@ func TestAVerdictEndsWithItsJWTOrItsKey(t *testing.T) {
 		old, kept, added := identitytest.NewKey("old"), identitytest.NewKey("kept"), identitytest.NewKey("added")
 		v, claims := trusting(t, old, kept), identitytest.Claims("m", time.Minute)
 		go v.followKeys(t.Context())
-		byOld, byKept := v.judge(old.Sign(claims)), v.judge(kept.Sign(claims))
+		byOld, byKept := v.judge(t.Context(), old.Sign(claims)), v.judge(t.Context(), kept.Sign(claims))
 
 		must(0, os.WriteFile(v.issuer.KeysFile, nil, 0o600)) // as in the middle of a rewrite
 		time.Sleep(2 * keysInterval)
@@ -94,7 +94,7 @@ func TestAVerdictEndsWithItsJWTOrItsKey(t *testing.T) {
 		}
 		identitytest.Publish(t, v.issuer.KeysFile, kept, added)
 		time.Sleep(2 * keysInterval)
-		passes := func(k identitytest.Key) bool { return v.judge(k.Sign(claims)).key != nil }
+		passes := func(k identitytest.Key) bool { return v.judge(t.Context(), k.Sign(claims)).key != nil }
 		if byOld.holds() || passes(old) || !byKept.holds() || !passes(added) {
 			t.Error("the verdicts did not follow the file")
 		}
@@ -113,9 +113,8 @@ func TestAFileOfKeysMustHaveOnlyStrongPublicOnes(t *testing.T) {
 	strong, edwards := must(rsa.GenerateKey(rand.Reader, 2048)), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	path, both := filepath.Join(t.TempDir(), "keys"), inPEM(strong.Public())+inPEM(edwards.Public())
 	for _, text := range []string{
-		"", "{}", `{"keys":[]}`, both[:len(both)-30], inPEM(must(rsa.GenerateKey(rand.Reader, 1024)).Public()),
+		"", "{}", both[:len(both)-30], inPEM(must(rsa.GenerateKey(rand.Reader, 1024)).Public()),
 		inSet(jose.JSONWebKey{Key: edwards}), inSet(jose.JSONWebKey{Key: []byte("secret")}),
-		inSet(jose.JSONWebKey{Key: edwards.Public(), Use: "enc"}),
 	} {
 		must(0, os.WriteFile(path, []byte(text), 0o600))
 		if _, err := open(path); err == nil {
@@ -126,7 +125,7 @@ func TestAFileOfKeysMustHaveOnlyStrongPublicOnes(t *testing.T) {
 	v := must(open(path))
 	signers := []jose.JSONWebKey{{Key: strong, Algorithm: "RS256", KeyID: "any"}, {Key: edwards, Algorithm: "EdDSA"}}
 	for _, k := range signers {
-		if _, err := v.check(identitytest.Key{JSONWebKey: k}.Sign(identitytest.Claims("m", time.Hour))); err != nil {
+		if _, err := v.check(t.Context(), identitytest.Key{JSONWebKey: k}.Sign(identitytest.Claims("m", time.Hour))); err != nil {
 			t.Errorf("%s: %v", k.Algorithm, err)
 		}
 	}

@@ -7,25 +7,18 @@ import (
 	"bytes"
 	"context"
 	"crypto"
-	"crypto/rsa"
-	"crypto/x509"
-	"encoding/json"
-	"encoding/pem"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
 
+	"github.com/swapline/swapline/internal/activity"
+	"github.com/swapline/swapline/internal/keyfile"
 	"github.com/swapline/swapline/internal/wait"
 )
 
-const (
-	keysInterval = time.Second
-	leastRSABits = 2048
-)
+const keysInterval = time.Second
 
 // A key is one of the issuer's.
 type key struct {
@@ -47,31 +40,41 @@ func (k *key) is(other jose.JSONWebKey) bool {
 
 // followKeys keeps the last good keys while the file is missing or malformed.
 func (v *Verifier) followKeys(ctx context.Context) {
-	var complaint string
 	for wait.Beat(ctx, keysInterval) {
 		changed, err := v.loadKeys()
-		switch {
-		case err == nil:
-			complaint = ""
-		case err.Error() != complaint:
-			complaint = err.Error()
+		if earlier := v.ReloadError(); err != nil && (earlier == nil || earlier.Error() != err.Error()) {
 			v.logger.Warn("keeping the previous keys for JWTs", "error", err)
 		}
+		v.failure.Store(&err)
 		if changed {
 			v.logger.Info("reloaded the keys for JWTs", "keys", len(*v.keys.Load()))
 		}
 	}
 }
 
+// ReloadError returns why the file of keys is not in use as it is now. A nil Verifier has none.
+func (v *Verifier) ReloadError() error {
+	if v == nil || v.failure.Load() == nil {
+		return nil
+	}
+	return *v.failure.Load()
+}
+
 // loadKeys leaves alone the keys that stay, so that adding one costs no caller a new check.
 func (v *Verifier) loadKeys() (changed bool, _ error) {
-	text, err := os.ReadFile(v.issuer.KeysFile)
+	text, err := keyfile.Read(v.issuer.KeysFile)
 	if err != nil || v.keysText != nil && bytes.Equal(text, v.keysText) {
 		return false, err
 	}
-	listed, err := parseKeys(text)
+	listed, skipped, err := parseKeys(text)
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", v.issuer.KeysFile, err)
+	}
+	for _, why := range skipped {
+		v.logger.Warn("leaving out a key for JWTs", "file", v.issuer.KeysFile, activity.Clipped("reason", why.Error()))
+	}
+	if len(listed) == 0 {
+		v.logger.Warn("every JWT will be refused, since the file has no key for signatures", "file", v.issuer.KeysFile)
 	}
 	old := *v.keys.Load()
 	var next []*key
@@ -91,57 +94,4 @@ func (v *Verifier) loadKeys() (changed bool, _ error) {
 		}
 	}
 	return true, nil
-}
-
-// parseKeys returns those that are for signatures. SPIFFE's bundles have their own word for that.
-func parseKeys(text []byte) ([]jose.JSONWebKey, error) {
-	parse := parsePEM
-	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
-	if bytes.HasPrefix(text, []byte("{")) {
-		parse = parseKeySet
-	}
-	keys, err := parse(text)
-	if err != nil {
-		return nil, err
-	}
-	keys = slices.DeleteFunc(keys, func(k jose.JSONWebKey) bool {
-		return k.Use != "" && k.Use != "sig" && k.Use != "jwt-svid"
-	})
-	for _, k := range keys {
-		if !k.IsPublic() {
-			return nil, errors.New("it has a secret key, or one of an unknown type: give only public keys")
-		}
-		if public, ok := k.Key.(*rsa.PublicKey); ok && public.N.BitLen() < leastRSABits {
-			return nil, fmt.Errorf("it has an RSA key of under %d bits", leastRSABits)
-		}
-	}
-	return keys, nil
-}
-
-func parseKeySet(text []byte) ([]jose.JSONWebKey, error) {
-	var set struct {
-		Keys []jose.JSONWebKey `json:"keys"`
-	}
-	if err := json.Unmarshal(text, &set); err != nil {
-		return nil, err
-	}
-	if set.Keys == nil {
-		return nil, errors.New(`it is JSON, but has no list of "keys"`)
-	}
-	return set.Keys, nil
-}
-
-func parsePEM(text []byte) (keys []jose.JSONWebKey, _ error) {
-	for len(keys) == 0 || len(bytes.TrimSpace(text)) > 0 {
-		block, rest := pem.Decode(text)
-		if block == nil || block.Type != "PUBLIC KEY" {
-			return nil, errors.New("it must be a JWK set, or have only whole PEM blocks of the type PUBLIC KEY")
-		}
-		public, err := x509.ParsePKIXPublicKey(block.Bytes)
-		if err != nil {
-			return nil, err
-		}
-		keys, text = append(keys, jose.JSONWebKey{Key: public}), rest
-	}
-	return keys, nil
 }

@@ -117,7 +117,7 @@ func (s *rightsStory) step() {
 
 func (s *rightsStory) watchFromTheStart(m *machine) {
 	if m.client == nil {
-		m.client = s.connectAs(caller{state.Credential{CommonName: m.name}, true})
+		m.client = s.connectAs(caller{credential: state.Credential{CommonName: m.name}, simple: true})
 		go m.listen()
 	}
 	m.client.request(&pb.WatchCreateRequest{Key: []byte(m.name), StartRevision: 1})

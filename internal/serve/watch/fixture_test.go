@@ -158,6 +158,7 @@ func txn(puts ...*pb.PutRequest) *pb.TxnRequest {
 type caller struct {
 	credential state.Credential
 	simple     bool // neither resumes nor hears refusals, as python-etcd3
+	deaf       bool // does not hear the end of its stream, as etcd3gw
 }
 
 func (caller) Offer([]Response) int                        { return 0 }
@@ -165,6 +166,8 @@ func (c caller) LogsInAgain() bool                         { return !c.simple }
 func (c caller) Resumes() bool                             { return !c.simple }
 func (c caller) HearsOnlyCompaction() bool                 { return false }
 func (caller) AwaitSent()                                  {}
+func (c caller) HearsEnd() bool                            { return !c.deaf }
+func (c caller) MayResume() bool                           { return !c.simple }
 func (c caller) HearsRefusals() bool                       { return !c.simple }
 func (caller) AccountIn(pool *memory.Pool) *memory.Account { return pool.NewAccount() }
 func (c caller) Credential() state.Credential              { return c.credential }

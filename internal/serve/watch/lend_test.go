@@ -180,7 +180,7 @@ func TestRevokedWatcherHearsNoBorrowedEvent(t *testing.T) {
 		t.Run(decider, func(t *testing.T) {
 			f := newFixture(t, 0)
 			machine := withReader(f)
-			revoked, spared := f.connectAs(caller{machine, true}), f.connectAs(caller{machine, true})
+			revoked, spared := f.connectAs(caller{credential: machine, simple: true}), f.connectAs(caller{credential: machine, simple: true})
 			revoked.watch(key("a"))
 			spared.watch(key("b"))
 			f.lagBehindLender()
@@ -204,7 +204,7 @@ func TestRevokedWatcherHearsNoBorrowedEvent(t *testing.T) {
 func TestOldFileDoesNotVouchForAWatcherThatWasJudgedBeforeARevocation(t *testing.T) {
 	f := newFixture(t, 0)
 	machine := withReader(f)
-	c := f.connectAs(caller{machine, true})
+	c := f.connectAs(caller{credential: machine, simple: true})
 	c.watch(key("b"))
 	f.lagBehindLender()
 	judged := c.judge(t.Context(), key("a"))
@@ -226,7 +226,7 @@ func TestPeerThatLacksAGrantDoesNotEndItsWatcher(t *testing.T) {
 	f.lagBehindLender()
 	f.lender = newLender(f.pin)
 	f.Do(&pb.AuthRoleGrantPermissionRequest{Name: "reader", Perm: &authpb.Permission{Key: []byte("c")}}, put("c", "1"))
-	c := f.connectAs(caller{machine, true})
+	c := f.connectAs(caller{credential: machine, simple: true})
 	c.watch(key("c"))
 	f.stream(func() {})
 	f.swap()

@@ -1,8 +1,10 @@
 package watch
 
 import (
+	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -25,7 +27,10 @@ func (h *Hub) MoveAll(reason error) {
 }
 
 // Move ends the stream as [Hub.MoveAll] does, and returns at once.
-func (s *Stream) Move(reason error) { s.ifOpen(func() { s.sendAway(reason) }) }
+func (s *Stream) Move(reason error) {
+	s.ifOpen(func() { s.sendAway(reason) })
+	time.AfterFunc(MoveGrace, func() { s.out.end(reason) }) // it may be leaving already, with no limit
+}
 
 // MoveIfCurrent is Move, unless the client would resume from the past, which a compaction may overtake.
 func (s *Stream) MoveIfCurrent(reason error) {
@@ -50,10 +55,10 @@ func (h *Hub) resumable() (streams []*Stream) {
 	return streams
 }
 
-// clientStreams returns all but the inner streams.
-func (h *Hub) clientStreams() (streams []*Stream) {
+// hearingEnds returns the streams whose clients would notice their end. An inner stream has no client.
+func (h *Hub) hearingEnds() (streams []*Stream) {
 	for s := range h.streams {
-		if !s.inner {
+		if !s.inner && s.out.sink.HearsEnd() {
 			streams = append(streams, s)
 		}
 	}
@@ -71,14 +76,13 @@ func (h *Hub) move(streams []*Stream) {
 
 // move has the client resume elsewhere, if it can.
 func (s *Stream) move() {
-	s.moved = true
 	s.sendAway(ErrResume)
 	s.hub.metrics.moved.Inc()
 }
 
 // sendAway ends the stream after its progress, or after MoveGrace.
 func (s *Stream) sendAway(reason error) {
-	s.tellWhereToResume()
+	s.tellWhereToResume(reason)
 	s.finish(reason)
 	s.endAfter(MoveGrace, reason)
 }
@@ -87,13 +91,17 @@ func (s *Stream) sendAway(reason error) {
 // key was compacted long ago. One that has been told of none resumes too early. So
 // progress comes before a stream is ended, for all watchers that can take it. One that has had an
 // event at that revision needs none, and Go clients before 3.4.25 and 3.5.8 would ask for the event again.
-func (s *Stream) tellWhereToResume() {
+//
+// It comes unasked only to a client that resumes by itself, or may. Others, such as python-etcd3, take it for a change.
+func (s *Stream) tellWhereToResume(reason error) {
+	sink := s.out.sink
+	resumes := sink.Resumes() && !errors.Is(reason, rpctypes.ErrGRPCNoLeader) || sink.MayResume() && errors.Is(reason, ErrResume)
 	for _, w := range s.watchers {
 		reached := min(w.cursor()-1, s.hub.head())
 		if w.next > w.firstProgress { // a watch from now is owed nothing up to its start, which the head may lack
 			reached = max(reached, w.firstProgress)
 		}
-		if w.firstProgress <= reached && w.lastEvent < reached && (w.wantsProgress || s.moved || s.out.sink.Resumes()) {
+		if w.firstProgress <= reached && w.lastEvent < reached && (w.wantsProgress || resumes) {
 			s.reply(newResponse(w.id, reached))
 		}
 	}

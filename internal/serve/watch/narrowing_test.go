@@ -22,7 +22,7 @@ func TestNarrowingAWidelyHeldRoleHoldsUpNoOtherWatch(t *testing.T) {
 	for i := range machines {
 		name := fmt.Sprint("m", i)
 		f.Do(enrol(name)...)
-		c := f.connectAs(caller{state.Credential{CommonName: name}, true})
+		c := f.connectAs(caller{credential: state.Credential{CommonName: name}, simple: true})
 		if i%2 == 0 {
 			c.watch(key("b"))
 			losers = append(losers, c)

@@ -118,7 +118,7 @@ func (s *Stream) refuse(w *watcher, response *pb.WatchResponse, why error) {
 		s.reply(response)
 		return
 	}
-	s.tellWhereToResume()
+	s.tellWhereToResume(why)
 	s.reply(response)
 	s.finish(why)
 }
@@ -178,7 +178,7 @@ func (s *Stream) losePermissions(why error) {
 	if s.out.sink.Resumes() || s.out.sink.HearsOnlyCompaction() { // a proxy resumes too
 		s.move()
 	} else {
-		s.tellWhereToResume()
+		s.tellWhereToResume(why)
 		s.finish(why)
 	}
 }

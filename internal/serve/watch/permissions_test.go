@@ -28,7 +28,7 @@ func TestLostPermissionEndsTheStreamBeforeTheNextEvent(t *testing.T) {
 			t.Run(fmt.Sprint(name, ",swap=", throughSwap), func(t *testing.T) {
 				f := newFixture(t, 0)
 				machine := withReader(f)
-				resuming, simple, bystander := f.connect(machine), f.connectAs(caller{machine, true}), f.connect(state.Credential{CommonName: "root"})
+				resuming, simple, bystander := f.connect(machine), f.connectAs(caller{credential: machine, simple: true}), f.connect(state.Credential{CommonName: "root"})
 				for _, c := range []*client{resuming, simple, bystander} {
 					c.watch(key("a"))
 					c.watch(key("b"))
@@ -77,7 +77,7 @@ func TestWatcherFollowsItsPermissionToAnotherRole(t *testing.T) {
 func TestRefusalEndsTheStreamOnlyOfAClientThatWouldMissIt(t *testing.T) {
 	f := newFixture(t, 0)
 	machine := withReader(f)
-	hearing, simple := f.connect(machine), f.connectAs(caller{machine, true})
+	hearing, simple := f.connect(machine), f.connectAs(caller{credential: machine, simple: true})
 	for _, c := range []*client{hearing, simple} {
 		c.watch(key("a"))
 		if got := c.watch(key("c")); got.CancelReason != rpctypes.ErrGRPCPermissionDenied.Error() {

@@ -26,8 +26,12 @@ type Sink interface {
 	End(error)
 	// Resumes reports whether the client would reopen its watches after ErrResume.
 	Resumes() bool
-	// LogsInAgain reports whether it may also get a new token for that.
+	// MayResume is Resumes for a client that cannot be told from one that does.
+	MayResume() bool
+	// LogsInAgain reports whether a client that resumes may also get a new token for that.
 	LogsInAgain() bool
+	// HearsEnd reports whether the client's program would learn that the stream has ended.
+	HearsEnd() bool
 	// HearsRefusals reports whether the client would notice a refused create, and go on with its other watches.
 	HearsRefusals() bool
 	// HearsOnlyCompaction reports whether the client is a proxy that tells its own clients of no other end of a watch.

@@ -59,7 +59,6 @@ type Stream struct {
 	idleRound int // the last in which it was sent progress with an event
 	nextID    int64
 	leaving   bool // it is about to end, and takes no more requests
-	moved     bool // it is about to end with ErrResume
 	// requestsEnded is set once the client has closed its half of the stream.
 	requestsEnded bool
 }

@@ -44,7 +44,7 @@ type Peer struct {
 //
 // A client that is not known to resume may lose its watches with its stream. So it is kept while the
 // leader answers, since the log will bring its events. Once the replica is cut off, an error is better
-// for it than a silence that looks like no change.
+// for it than a silence that looks like no change. A client that would not hear the error is kept even then.
 //
 // Tend returns when ctx ends.
 func (h *Hub) Tend(ctx context.Context, cluster Cluster, electionTimeout time.Duration) {
@@ -120,7 +120,7 @@ func (t *tender) served() {
 func (t *tender) failed() {
 	t.hub.borrowing.Store(false)
 	if t.unserved.read() >= t.patience {
-		movable := t.hub.clientStreams
+		movable := t.hub.hearingEnds
 		if t.heardLeader {
 			movable = t.hub.resumable
 		}

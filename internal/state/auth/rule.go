@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
@@ -92,6 +93,27 @@ func (c RuleChange) Validate() error {
 	return nil
 }
 
+// ValidateRequest is Validate for a change that has yet to enter the log. It also refuses a new name or pattern that can
+// only be a slip, such as a line of a list with its line end. An entry with one still applies, and can be undone.
+func (c RuleChange) ValidateRequest() error {
+	if err := c.Validate(); err != nil || c.Remove || c.Kind != Blocked && c.Kind != Names {
+		return err
+	}
+	if strings.TrimSpace(c.Text) != c.Text || strings.ContainsFunc(c.Text, isStray) {
+		return invalid("%.200q has a control character, or a space at one end: take that out", c.Text)
+	}
+	return checkSource(c.Text)
+}
+
+func isStray(r rune) bool { return unicode.IsControl(r) || r == '\ufeff' }
+
+func checkSource(name string) error {
+	if sourceOf(name) == "" && strings.Contains(name, "://") {
+		return invalid("put %s or %s before a URI, to say where the name comes from", URISource, JWTSource)
+	}
+	return nil
+}
+
 func (c RuleChange) validateBlock() error {
 	switch {
 	case c.Role != "" || c.Text == "" || len(c.Text) > schema.MaxKeyBytes:
@@ -104,13 +126,10 @@ func (c RuleChange) validateBlock() error {
 
 // validatePattern refuses what would quietly apply to nobody.
 func (c RuleChange) validatePattern() error {
-	switch {
-	case sourceOf(c.Text) == "" && strings.Contains(c.Text, "://"):
-		return invalid("put %s or %s before a URI, to say where the name comes from", URISource, JWTSource)
-	case strings.Contains(c.Text, "**"):
-		return invalid("a * stands for text without a slash, and there is no **: give a * for each part of the name")
+	if err := checkSource(c.Text); err != nil || !strings.Contains(c.Text, "**") {
+		return err
 	}
-	return nil
+	return invalid("a * stands for text without a slash, and there is no **: give a * for each part of the name")
 }
 
 // validatePrefix has a name fill a whole part of the prefix. Otherwise machine-1 would reach machine-10's keys.

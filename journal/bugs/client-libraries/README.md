@@ -55,3 +55,5 @@
 | [denied-keep-alive-costs-other-leases](denied-keep-alive-costs-other-leases.md) | One lease that a Go client might not renew cost it its others | fixed |
 | [an-open-watch-keeps-its-token](an-open-watch-keeps-its-token.md) | A client that only watched lost its token, and then its watches | fixed |
 | [half-closed-watch-streams-never-end](half-closed-watch-streams-never-end.md) | Watch streams that were closed as jetcd closes them never ended | fixed |
+| [short-outage-silences-etcd3gw-for-good](short-outage-silences-etcd3gw-for-good.md) | Four seconds without a majority silenced etcd3gw's watches for good | fixed |
+| [python-watch-gets-a-response-with-no-event](python-watch-gets-a-response-with-no-event.md) | python-etcd3 took unasked progress for a change of its key | fixed |

@@ -13,3 +13,4 @@
 | [wrong-passwords-lock-out-valid-clients](wrong-passwords-lock-out-valid-clients.md) | Wrong passwords kept other users from logging in | fixed |
 | [old-login-passes-for-a-lookup](old-login-passes-for-a-lookup.md) | A lagging replica of 9055fe2 answered every login with an empty token | fixed |
 | [waiting-logins-get-reads-refused](waiting-logins-get-reads-refused.md) | Waiting logins got other clients' reads refused | fixed |
+| [expired-jwts-starve-other-users](expired-jwts-starve-other-users.md) | Machines that retried with expired JWTs took all the processors | fixed |

@@ -26,3 +26,12 @@
 | [backup-and-token-allow-fast-guesses](backup-and-token-allow-fast-guesses.md) | A backup and a token allowed fast guesses at a password | fixed from version 5 |
 | [expired-certificate-keeps-its-connection](expired-certificate-keeps-its-connection.md) | An expired certificate went on working on its open connection | fixed |
 | [old-tokens-outlive-the-fix](old-tokens-outlive-the-fix.md) | Tokens of releases 3 and 4 still allowed fast guesses | fixed |
+| [renewed-certificate-cancels-a-quiet-watch](renewed-certificate-cancels-a-quiet-watch.md) | A client that had renewed its certificate lost its quiet watches, and writes in flight | fixed |
+| [renewed-jwt-cancels-a-quiet-watch](renewed-jwt-cancels-a-quiet-watch.md) | The end of a JWT cancelled a current, quiet watch as compacted | fixed |
+| [odd-key-in-a-jwk-set-keeps-a-removed-key](odd-key-in-a-jwk-set-keeps-a-removed-key.md) | One key of an unknown type in a JWK set kept a removed key valid | fixed |
+| [comment-in-a-pem-file-keeps-a-removed-key](comment-in-a-pem-file-keeps-a-removed-key.md) | A comment at the end of a PEM file kept a removed JWT key valid | fixed |
+| [no-replica-restarts-after-the-last-jwt-key-is-removed](no-replica-restarts-after-the-last-jwt-key-is-removed.md) | Once the last key for JWTs was removed, no replica could start | fixed |
+| [byte-order-mark-breaks-key-files](byte-order-mark-breaks-key-files.md) | A byte-order mark broke the files of keys, certificates and revocations | fixed |
+| [block-with-a-line-end-blocks-nobody](block-with-a-line-end-blocks-nobody.md) | A block from a CRLF list succeeded, and blocked nobody | fixed |
+| [peer-tls-without-a-ca-is-open-in-silence](peer-tls-without-a-ca-is-open-in-silence.md) | A peer port with TLS and no CA gave the store to anyone, with no warning | fixed |
+| [expiring-authority-raises-no-alert](expiring-authority-raises-no-alert.md) | A CA that was about to expire raised no alert | fixed |

@@ -31,3 +31,4 @@
 | [a-url-passes-for-a-path](a-url-passes-for-a-path.md) | `--archive s3://bucket/x` wrote to a local folder | fixed |
 | [grpc-and-tcp-rules](grpc-and-tcp-rules.md) | Small departures from the rules of gRPC, TLS, TCP and file systems | fixed |
 | [rollout-takes-a-second-voter-down](rollout-takes-a-second-voter-down.md) | A rollout took a second voter down | fixed |
+| [blank-clients-from-opens-the-client-port](blank-clients-from-opens-the-client-port.md) | With no entry in `clientsFrom`, the chart opened the client port to everyone | fixed |
