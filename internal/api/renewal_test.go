@@ -22,7 +22,7 @@ import (
 	"github.com/swapline/swapline/internal/state/auth"
 )
 
-// Promises: api-5, watch-2.
+// Promises: watch-2.
 func TestAWatchIsToldHowFarItGotBeforeItsJWTEnds(t *testing.T) {
 	f := startFleet(t, 1)
 	n := f.Node(0)

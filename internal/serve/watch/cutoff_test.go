@@ -24,7 +24,7 @@ func TestACutOffReplicaEndsEveryClientsStream(t *testing.T) {
 	})
 }
 
-// Promises: api-5.
+// Promises: watch-2.
 func TestACutOffReplicaTellsAClientThatResumesWhere(t *testing.T) {
 	inWorld(t, func(w *world) {
 		c := w.connectWithWindow(caller{}, 4)
