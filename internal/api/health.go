@@ -213,7 +213,7 @@ func (s *server) checkLinearizable() error {
 	if reason := cmp.Or(s.checkNotLeaving(), s.replica.Self().Standstill(), s.replica.Self().Obstacle()); reason != nil {
 		return reason
 	}
-	return cmp.Or(s.replica.Self().Current(read.Linearizable), s.replica.Self().Unproven())
+	return cmp.Or(s.replica.Self().Current(read.Linearizable), s.replica.Self().Unreliable())
 }
 
 func (s *server) checkNotLearner() error {

@@ -23,6 +23,7 @@ import (
 var (
 	errNoVote   = status.Error(codes.Unavailable, "swapline: this replica does not vote yet")
 	errRelayed  = status.Error(codes.Unavailable, "swapline: this replica reaches the leader only through a peer")
+	errStalled  = status.Error(codes.Unavailable, "swapline: this voter's disk or applier has stalled")
 	errUnproven = status.Error(codes.Unavailable, "swapline: this voter's disk is not proven yet")
 )
 
@@ -100,13 +101,17 @@ func (r *Self) Current(consistency read.Consistency) error {
 	return r.Reads.Current(consistency)
 }
 
-// Unproven returns an error while this is a voter whose disk does not count in full.
-// It may answer reads already, but a rolling restart must not go on to the next voter.
-func (r *Self) Unproven() error {
-	if r.Node == nil || r.Node.Proven() || r.Node.Status().Learner {
+// Unreliable returns an error while this is a voter that a majority cannot count on: its disk is not proven,
+// or it has stalled. It may answer reads all the same, but a rolling restart must not go on to the next voter.
+func (r *Self) Unreliable() error {
+	switch {
+	case r.Node == nil || r.Node.Proven() && !r.Node.Health.Sick() || r.Node.Status().Learner:
 		return nil
+	case !r.Node.Proven():
+		return errUnproven
+	default:
+		return errStalled
 	}
-	return errUnproven
 }
 
 // Healthy returns nil if tools may count on this replica: it can answer from its own
@@ -127,7 +132,7 @@ func (r *Self) Healthy(consistency read.Consistency) error {
 		return errNoVote
 	}
 	if err == nil && consistency == read.Linearizable {
-		return r.Unproven()
+		return r.Unreliable()
 	}
 	return refusal.AsStatus(err)
 }

@@ -6,7 +6,9 @@ import "time"
 type findings struct {
 	Report
 	// sick is set from a stall until the replica has recovered.
-	sick                           bool
+	sick bool
+	// behind is set while its applier has work that others had done a moment before it was last in touch.
+	behind                         bool
 	faltering                      bool
 	situation                      Situation
 	summary                        Summary
@@ -15,8 +17,6 @@ type findings struct {
 	// clusterHeard is when bytes last came from a leader that has a majority, or from most of the voters.
 	clusterHeard     time.Time
 	at, quorateSince time.Time
-	// lastSync is how long this replica's last sync took, or the running one if that is longer.
-	lastSync time.Duration
 }
 
 // fresh returns the last findings, or ones that vouch for nothing if the reviews have stopped.
@@ -44,6 +44,13 @@ func (j *Judge) Following() bool { return j.fresh().Following }
 // Stalled returns the part of this replica that is stalled now, if any.
 func (j *Judge) Stalled() Part { return j.findings.Load().Stalled }
 
+// Sick reports whether a part of this replica has stalled, and it has yet to recover.
+func (j *Judge) Sick() bool { return j.findings.Load().sick }
+
+// Behind reports whether this replica has a backlog that others have applied. Unlike
+// [Judge.Following], that is still known during an election.
+func (j *Judge) Behind() bool { return j.findings.Load().behind }
+
 // Faltering reports whether this member's running sync may become a stall. The leader sends it only so many
 // entries past its last sync, so the read replicas that it feeds should move before that is certain.
 func (j *Judge) Faltering() bool { return j.fresh().faltering }
@@ -65,7 +72,7 @@ func (j *Judge) Quorate() bool { return j.fresh().quorate }
 func (j *Judge) SyncTime() time.Duration { return j.Summary().SyncTime }
 
 // LastingSyncTime is SyncTime, but forgets a stall as soon as this replica's own syncs are quick again.
-func (j *Judge) LastingSyncTime() time.Duration { return min(j.SyncTime(), j.findings.Load().lastSync) }
+func (j *Judge) LastingSyncTime() time.Duration { return min(j.SyncTime(), j.findings.Load().LastSync) }
 
 // Late returns how far a delay has spread among the voters.
 func (j *Judge) Late(d Delay) Extent { return j.Summary().Late[d] }

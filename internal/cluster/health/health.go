@@ -64,8 +64,8 @@ type Situation struct {
 // A Judge keeps one replica's view of its own health and of its peers'.
 type Judge struct {
 	Options
-	syncs    wait.Steps
-	marks    wait.Steps
+	syncs    stopwatch
+	marks    stopwatch
 	lateAt   [delays]atomic.Pointer[time.Time]
 	findings atomic.Pointer[findings]
 	// troubled wakes the Monitor.
@@ -79,6 +79,7 @@ type Judge struct {
 	meters    [parts]meter
 	logMeters struct{ syncs, marks meter } // the Log's is the worse of these
 	sickUntil time.Time
+	slowUntil time.Time
 	peers     []*record // in order of ID
 	donor     uint64
 	// places outlast the reports.
@@ -102,17 +103,12 @@ func New(o Options) *Judge {
 	return j
 }
 
-// Syncing times a sync of the log, or a swap in its place. They must not overlap.
-func (j *Judge) Syncing() (done func()) {
-	j.syncs.Begin()
-	return j.syncs.End
-}
+// Syncing times a sync of the log, or a swap in its place, with any other disk that the log waits for.
+// They must not overlap.
+func (j *Judge) Syncing() (done func()) { return j.syncs.start() }
 
 // Marking is Syncing for the log's mark, which is synced beside the next batch.
-func (j *Judge) Marking() (done func()) {
-	j.marks.Begin()
-	return j.marks.End
-}
+func (j *Judge) Marking() (done func()) { return j.marks.start() }
 
 // NoteLate has this member report a delay for the next few seconds.
 func (j *Judge) NoteLate(d Delay) { j.lateAt[d].Store(new(time.Now())) }
@@ -155,19 +151,21 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 		served = 0
 	}
 	j.measure(work, elapsed, served)
-	v.lastSync = max(j.meters[Log].latest, j.meters[Log].stall)
 	// Time out of touch leaves no marks, so a replica that returns is held to the first news that it gets.
 	if s.InTouch {
 		j.trail.note(v.at, max(j.newest, work.Applied))
 	}
 	j.agePeers(v.at)
 
+	floor := j.floor(v.at, 0)
+	v.behind = work.Applied < min(floor, work.Committed)
 	applying := j.applying(work.Applied, before.Applying+served)
 	v.Report = Report{Applied: work.Applied, Late: j.ownDelays(v.at), Cold: work.Cold, Applying: applying, Vitals: Vitals{
 		Measured: true, InTouch: s.InTouch, Syncing: j.meters[Log].stall > 0,
-		Following: s.InTouch && !s.Fetching && work.Applied >= j.floor(v.at, 0),
+		Following: s.InTouch && !s.Fetching && work.Applied >= floor,
 		Pace:      Pace{j.meters[Log].pace(), j.meters[Flusher].pace(), max(j.meters[Applier].pace(), applying)},
 	}}
+	v.LastSync = max(j.meters[Log].latest, j.meters[Log].stall)
 	voters := j.otherVoters(s.Voters, v.Report)
 	if peers, ok := j.yardstick(s, voters); ok {
 		v.Stalled = j.stalledPart(peers)
@@ -178,7 +176,10 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	if v.Stalled != NoPart {
 		j.sickUntil = v.at.Add(recovery)
 	}
-	v.sick = v.at.Before(j.sickUntil)
+	if v.faltering {
+		j.slowUntil = v.at.Add(recovery)
+	}
+	v.sick, v.Slow = v.at.Before(j.sickUntil), v.at.Before(j.slowUntil)
 	v.Fit = v.Following && !v.sick
 
 	if slices.Contains(s.Voters, s.Self) {
@@ -203,8 +204,8 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 }
 
 func (j *Judge) measure(work Work, elapsed, served time.Duration) {
-	j.logMeters.syncs.look(j.syncs.Progress(), elapsed)
-	j.logMeters.marks.look(j.marks.Progress(), elapsed)
+	j.logMeters.syncs.read(&j.syncs, elapsed, j.Interval)
+	j.logMeters.marks.read(&j.marks, elapsed, j.Interval)
 	j.meters[Log] = worse(j.logMeters.syncs, j.logMeters.marks)
 	j.meters[Flusher].look(work.Flusher, elapsed)
 	j.meters[Applier].look(wait.Progress{Done: work.Applied, Busy: work.Applied < work.Committed}, served)

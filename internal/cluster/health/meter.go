@@ -2,6 +2,7 @@ package health
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/wait"
@@ -32,6 +33,33 @@ func (m *meter) look(p wait.Progress, elapsed time.Duration) {
 		m.longest[0], m.latest, m.stall = max(m.longest[0], m.stall), m.stall, 0
 	}
 	m.last = p
+}
+
+// A stopwatch counts the syncs of one worker, and times each. Looks alone would round
+// a sync down to whole heartbeats, and a hand-over waits for several in a row.
+type stopwatch struct {
+	wait.Steps
+	// took is the time of the last one that has ended.
+	took atomic.Int64
+}
+
+func (s *stopwatch) start() (done func()) {
+	began := time.Now()
+	s.Begin()
+	return func() {
+		s.took.Store(int64(time.Since(began)))
+		s.End()
+	}
+}
+
+// read is look, but gives a sync that has ended its exact time, if that is at least an interval.
+func (m *meter) read(s *stopwatch, elapsed, interval time.Duration) {
+	p := s.Progress()
+	if took := time.Duration(s.took.Load()); p.Done != m.last.Done && took >= interval {
+		// It began and ended within a look of what was seen. Any more is a pause of the whole process.
+		m.stall = max(m.stall, min(took, m.stall+interval+elapsed))
+	}
+	m.look(p, elapsed)
 }
 
 // worse returns the readings of a part that has two workers.

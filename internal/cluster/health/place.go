@@ -52,16 +52,6 @@ func (j *Judge) AnnounceDrain() (withdraw func()) {
 // MayLeave reports whether this replica is leaving, or has announced a drain.
 func (j *Judge) MayLeave() bool { return j.drains.Load() > 0 || j.Leaving() }
 
-// Claim returns another member's priority, and whether it is fit and could win an election. If not, the priority is zero.
-func (j *Judge) Claim(id uint64) (priority uint16, eligible bool) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	if p := j.find(id); p.fit() && p.CanElect {
-		return p.Priority, true
-	}
-	return 0, false
-}
-
 // Helpers returns the fit followers, to which this member can turn for a read, for events or for a file.
 // Those in its zone come first, and each turn puts another of them at the front.
 // A read replica has none: it turns to its upstream.

@@ -40,9 +40,13 @@ func (p Pace) of(part Part) time.Duration {
 type Report struct {
 	Applied uint64
 	// Fit is set by a member that is following, and has had no stalled part for a while. One that is leaving tells the others that it is not.
-	Fit  bool
-	Late Delays
-	Cold bool // see Work
+	Fit bool
+	// Slow is set by a member whose log has lately faltered. Writes would wait for several of its syncs if it took the lead.
+	Slow bool
+	// LastSync is how long its last sync took, or the running one if that is longer.
+	LastSync time.Duration
+	Late     Delays
+	Cold     bool // see Work
 	// Applying is how long the entry after Applied has been running, here or at a peer that began it sooner.
 	// It is not sent: peers work it out from Pace.
 	Applying time.Duration

@@ -82,9 +82,9 @@ func (b *blockage) handOver(status raft.BasicStatus) {
 		return
 	}
 	sameSide := slices.DeleteFunc(slices.Clone(n.voters), complains) // of whatever is in the way
-	if next, fit := n.Succession.successor(sameSide...); fit {
-		n.Logger.Warn("handing over the lead, since most voters' calls do not arrive here: check the MTU and the firewall", "to", hexID(next))
+	if next := n.Succession.successor(sameSide...); next.prospect != health.Unfit {
+		n.Logger.Warn("handing over the lead, since most voters' calls do not arrive here: check the MTU and the firewall", "to", hexID(next.id))
 		b.rested = time.Now().Add(handOverRest * n.ElectionTimeout)
-		n.raft.TransferLeader(next)
+		n.Succession.begin(next.id)
 	}
 }

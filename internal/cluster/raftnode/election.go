@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -50,6 +50,22 @@ func (e *elections) peerStands(id, term uint64) {
 	}
 }
 
+// hearCandidate takes a request for a vote. Only a hand-over's makes a voter leave a leader that it hears.
+// If that candidate's log is behind, the cluster has lost its leader for nothing, and only the loser would know.
+func (e *elections) hearCandidate(m *raftpb.Message) {
+	n := e.node
+	before := n.raft.BasicStatus()
+	n.step(m)
+	after := n.raft.BasicStatus()
+	if before.Lead == raft.None || after.GetTerm() == before.GetTerm() {
+		return
+	}
+	n.Succession.attempts.note(m.GetFrom(), n.ElectionTimeout)
+	if after.GetVote() == raft.None {
+		e.voteRefused(after.GetTerm())
+	}
+}
+
 // leaderGone lets this node grant pre-votes, and stand in its turn.
 func (e *elections) leaderGone(id uint64) {
 	_ = e.node.raft.ForgetLeader()
@@ -84,7 +100,7 @@ func (e *elections) hurry(gone uint64, delay time.Duration) {
 	if rank < 0 {
 		return
 	}
-	if n.Health.Stalled() != health.NoPart || n.Health.Leaving() {
+	if n.Health.ShouldStandLast() {
 		rank += len(voters)
 	}
 	// A turn lasts until its request for votes has arrived, which is a round trip and a half.

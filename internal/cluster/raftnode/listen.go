@@ -73,7 +73,10 @@ func (ins *inlets) serve(ctx context.Context, conn *peer.Conn) {
 	n.polls.ask(true) // those that wait may have found no way to this peer
 	if in.restarted {
 		// A power cut closes no link. If the peer led, its requests for votes would pass for signs of a leader.
-		n.drive(func() { n.elections.peerHungUp(from) })
+		n.drive(func() {
+			n.elections.peerHungUp(from)
+			delete(n.Succession.attempts, from)
+		})
 	}
 
 	err := ins.listen(in)

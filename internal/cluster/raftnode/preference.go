@@ -9,14 +9,11 @@ import (
 	"github.com/swapline/swapline/internal/cluster/peer"
 )
 
-// A hand-over that fails holds up writes for an election timeout, so the next waits for this many.
-const handOverRest = 20
-
-// preference passes the lead to a voter with a higher priority, or to any while this one is leaving.
+// preference passes the lead to a voter with a higher priority.
 type preference struct {
 	node *Node
-	// outranked is since when, or zero. The next hand-over is not before rested.
-	outranked, rested time.Time
+	// outranked is since when, or zero.
+	outranked time.Time
 	// reached is the best voter that has passed a test of its calls since then, if any. The next test is not before retest.
 	reached uint64
 	testing bool
@@ -31,9 +28,6 @@ func (p *preference) review(status raft.BasicStatus) {
 		candidates = p.candidates()
 	}
 	next := p.reached
-	if len(candidates) > 0 && n.Health.Leaving() {
-		next = candidates[0]
-	}
 	switch {
 	case len(candidates) == 0 || !n.Health.CanElect():
 		p.outranked = time.Time{}
@@ -41,10 +35,9 @@ func (p *preference) review(status raft.BasicStatus) {
 		p.outranked, p.reached = now, raft.None
 	case !slices.Contains(candidates, next):
 		p.test(candidates)
-	case now.Sub(p.outranked) >= outrankedBeats*n.HeartbeatInterval && now.After(p.rested):
+	case now.Sub(p.outranked) >= outrankedBeats*n.HeartbeatInterval:
 		n.Logger.Info("handing the lead to a preferred voter", "to", hexID(next))
-		p.rested = now.Add(handOverRest * n.ElectionTimeout)
-		n.raft.TransferLeader(next)
+		n.Succession.begin(next)
 	case next != candidates[0]: // a better one may pass while the hand-over waits
 		p.test(candidates)
 	}
@@ -54,13 +47,11 @@ func (p *preference) review(status raft.BasicStatus) {
 func (p *preference) candidates() (voters []uint64) {
 	n := p.node
 	for {
-		next, _ := n.Succession.successor(voters...)
-		priority, eligible := n.Health.Claim(next)
-		preferred := priority > n.Health.Place.Priority && !n.Succession.prioritiesIgnored.Load()
-		if next == raft.None || !eligible || !preferred && !n.Health.Leaving() {
+		next := n.Succession.successor(voters...)
+		if next.priority <= n.Health.Place.Priority || n.Succession.prioritiesIgnored.Load() {
 			return voters
 		}
-		voters = append(voters, next)
+		voters = append(voters, next.id)
 	}
 }
 

@@ -57,6 +57,9 @@ type report struct {
 	Changing bool
 	// WaiverFloor is the least log that Waiver can elect.
 	WaiverFloor position
+	// Slow and LastSync are as in [health.Report].
+	Slow     bool
+	LastSync time.Duration
 }
 
 func (r report) frame() []byte {
@@ -90,6 +93,7 @@ func (rp *reporter) report() report {
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
 		PriorityWaived: n.Succession.priorityWaived.Load(), Unheard: rp.unheard(),
 		WaitsForAll: true, Changing: n.changes.unapplied(status), WaiverFloor: n.standstill.floor,
+		Slow: own.Slow, LastSync: own.LastSync,
 	}
 }
 
@@ -133,6 +137,7 @@ func (rp *reporter) hear(from uint64, r report) {
 	}
 	n.Health.Hear(address, n.Network.RoundTrip(address), health.Report{
 		Applied: r.Applied, Fit: r.Fit, Late: r.Late, Vitals: r.Vitals, CanElect: r.CanElect, Unheard: r.Unheard, Cold: r.Cold, Place: place,
+		Slow: r.Slow, LastSync: r.LastSync,
 	})
 	n.prover.hear(from, r)
 	rp.learnCommit(from, r)

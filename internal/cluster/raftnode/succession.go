@@ -19,8 +19,31 @@ type Succession struct {
 	node              *Node
 	prioritiesIgnored atomic.Bool
 	priorityWaived    atomic.Bool
-	// began is when the hand-over under way was first seen, or zero. It is used inside drive.
-	began time.Time
+
+	// The rest is used inside drive.
+
+	// began is when the last hand-over did.
+	began    time.Time
+	attempts attempts
+}
+
+// attempts has the voters that were handed the lead, and have neither led nor restarted since.
+// Every voter keeps them, since a hand-over that fails can bring another leader.
+type attempts map[uint64]attempt
+
+type attempt struct {
+	at   time.Time
+	rest time.Duration
+}
+
+func (a attempts) resting(id uint64) bool { return time.Since(a[id].at) < a[id].rest }
+
+func (a attempts) note(id uint64, electionTimeout time.Duration) {
+	rest := a[id].rest
+	if !a.resting(id) { // or else it may be the same attempt, which the leader both begins and hears of
+		rest = min(max(2*rest, handOverRest*electionTimeout), longestHandOverRest*electionTimeout)
+	}
+	a[id] = attempt{time.Now(), rest}
 }
 
 // WaivePriority says whether a leader is to take this node's priority for zero when it passes on the lead.
@@ -29,42 +52,57 @@ func (s *Succession) WaivePriority(waive bool) { s.priorityWaived.Store(waive) }
 // IgnorePriorities says whether this node keeps the lead though another voter outranks it.
 func (s *Succession) IgnorePriorities(ignore bool) { s.prioritiesIgnored.Store(ignore) }
 
-// successor returns the voter best placed to lead next, if any: of the fit ones with
-// the highest priority, or else of all, the one whose log goes furthest.
-func (s *Succession) successor(except ...uint64) (best uint64, fit bool) {
+// A candidate is a voter that could be handed the lead. The zero value is nobody.
+type candidate struct {
+	id       uint64
+	prospect health.Prospect
+	priority uint16 // zero unless it is ready
+	match    uint64
+}
+
+func (c candidate) beats(other candidate) bool {
+	return cmp.Or(cmp.Compare(c.prospect, other.prospect), cmp.Compare(c.priority, other.priority), cmp.Compare(c.match, other.match)) > 0
+}
+
+// successor returns the voter best placed to lead next, if any: by its prospect, its priority, and how far its log goes.
+func (s *Succession) successor(except ...uint64) (best candidate) {
 	n := s.node
-	var match uint64
-	var priority uint16
 	n.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
 		if id == n.id || kind != raft.ProgressTypePeer || p.State != tracker.StateReplicate || !n.justHeard(id) || slices.Contains(except, id) {
 			return
 		}
-		rank, _ := n.Health.Claim(id)
-		if isFit := n.Health.IsFit(id); isFit && !fit || isFit == fit && cmp.Or(cmp.Compare(rank, priority), cmp.Compare(p.Match, match)) > 0 {
-			best, fit, priority, match = id, isFit, rank, p.Match
+		c := candidate{id: id, match: p.Match}
+		if c.prospect, c.priority = n.Health.Claim(id); s.attempts.resting(id) {
+			c.prospect, c.priority = min(c.prospect, health.Doubtful), 0
+		}
+		if c.beats(best) {
+			best = c
 		}
 	})
-	return best, fit
+	return best
 }
 
-// handOverIfStalled passes the lead to a fit voter. Heartbeats touch neither the
-// disk nor the applier, so raft would keep a stalled leader in office. So it would one whose state is in dispute.
-func (s *Succession) handOverIfStalled(status raft.BasicStatus) {
+// begin starts every hand-over. It is called inside drive, on the leader.
+func (s *Succession) begin(to uint64) {
 	n := s.node
-	part, disputed := n.Health.Stalled(), n.Store.Disputed()
-	if part == health.NoPart && !disputed || status.LeadTransferee != raft.None || !n.Health.CanElect() {
-		return
+	if to != n.id && to != n.raft.BasicStatus().LeadTransferee {
+		s.began = time.Now()
+		s.attempts.note(to, n.ElectionTimeout)
 	}
-	if next, fit := s.successor(); fit {
-		n.Logger.Warn("handing over the lead", "stalled", part.String(), "disputed", disputed, "to", hexID(next))
-		n.raft.TransferLeader(next)
-	}
+	n.raft.TransferLeader(to)
 }
 
-// SyncTime returns how long the voters' disks make a hand-over take. It is zero while they are quick.
-func (s *Succession) SyncTime() time.Duration {
+// SyncTime returns how long the disks of most voters make a hand-over take. It is zero while they are quick.
+func (s *Succession) SyncTime() time.Duration { return s.syncTimeTo(raft.None) }
+
+// syncTimeTo also allows for the successor's own disk, unless that has stalled.
+func (s *Succession) syncTimeTo(successor uint64) time.Duration {
 	n := s.node
-	return handOverSyncs * min(n.Health.LastingSyncTime(), 2*n.ElectionTimeout)
+	own, stalled := n.Health.SyncTimeOf(successor)
+	if stalled {
+		return 0
+	}
+	return handOverSyncs * min(max(n.Health.LastingSyncTime(), own), 2*n.ElectionTimeout)
 }
 
 // prolong follows each tick, before which the lead was being passed to successor, if to anyone. Raft gives
@@ -73,16 +111,11 @@ func (s *Succession) SyncTime() time.Duration {
 func (s *Succession) prolong(successor uint64) {
 	n := s.node
 	status := n.raft.BasicStatus()
-	switch {
-	case successor == raft.None || status.RaftState != raft.StateLeader:
-		s.began = time.Time{}
-	case s.began.IsZero():
-		s.began = time.Now()
-	case status.LeadTransferee != raft.None:
-	case time.Since(s.began) < s.SyncTime() && n.inlet(successor) != nil: // one that stands answers no heartbeat
+	if successor == raft.None || status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
+		return
+	}
+	if time.Since(s.began) < s.syncTimeTo(successor) && n.inlet(successor) != nil { // one that stands answers no heartbeat
 		n.raft.TransferLeader(successor)
-	default:
-		s.began = time.Time{}
 	}
 }
 
@@ -91,14 +124,16 @@ func (s *Succession) HandOver(ctx context.Context) error {
 	n := s.node
 	next := raft.None
 	n.drive(func() {
-		if n.raft.BasicStatus().RaftState == raft.StateLeader {
-			next, _ = s.successor()
+		if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader {
+			if next = cmp.Or(status.LeadTransferee, s.successor().id); next != raft.None {
+				s.begin(next)
+			}
 		}
 	})
 	if next == raft.None {
 		return nil
 	}
-	return s.MoveLeader(ctx, next)
+	return s.await(ctx, next, func(leader uint64) bool { return leader != raft.None && leader != n.id })
 }
 
 // MoveLeader passes the lead from this node to a voter, and waits until it has it.
@@ -114,16 +149,22 @@ func (s *Succession) MoveLeader(ctx context.Context, to uint64) error {
 			return
 		}
 		err = nil
-		n.raft.TransferLeader(to)
+		s.begin(to)
 	})
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*n.ElectionTimeout+s.SyncTime())
+	return s.await(ctx, to, func(leader uint64) bool { return leader == to })
+}
+
+// await waits for a leader that will do, for as long as a hand-over to the successor may take.
+func (s *Succession) await(ctx context.Context, successor uint64, willDo func(leader uint64) bool) error {
+	n := s.node
+	ctx, cancel := context.WithTimeout(ctx, 2*n.ElectionTimeout+s.syncTimeTo(successor))
 	defer cancel()
 	for {
 		way, valid := n.Routes.Get()
-		if way.Leader == to {
+		if willDo(way.Leader) {
 			return nil
 		}
 		select {

@@ -89,10 +89,11 @@ func (t *ticker) upkeep() {
 		n.offers.expire()
 		n.changes.payMarker()
 		n.changes.promoteLearners()
-		n.Succession.handOverIfStalled(status)
 	}
-	n.preference.review(status)
-	n.blockage.review(status)
+	// Each may begin a hand-over, which the next must see.
+	n.abdication.review(status)
+	n.preference.review(n.raft.BasicStatus())
+	n.blockage.review(n.raft.BasicStatus())
 	n.transfer.steer(status)
 	t.trim()
 	n.publishRoute()

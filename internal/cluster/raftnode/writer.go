@@ -144,12 +144,12 @@ func (w *writer) sync() error {
 	default:
 		err = n.Store.SyncLogUnmarked(n.ctx)
 	}
+	if err == nil && proven {
+		n.prover.count() // which may be on another disk
+	}
 	synced()
 	if err != nil {
 		return err
-	}
-	if proven {
-		n.prover.count()
 	}
 	w.synced.Store(last)
 	w.unsavedChange.CompareAndSwap(change, 0)

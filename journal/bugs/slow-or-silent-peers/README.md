@@ -38,3 +38,9 @@
 | [region-repeats-an-order-in-doubt](region-repeats-an-order-in-doubt.md) | `region` sent an order again whose outcome was unknown | fixed |
 | [stopping-a-leader-on-slow-disks](stopping-a-leader-on-slow-disks.md) | Stopping a leader on slow disks costs leases | open in part |
 | [fetch-waits-for-a-dead-leader](fetch-waits-for-a-dead-leader.md) | A voter waited 2 s for a file from a leader that had died | fixed |
+| [lagging-voter-wins-the-lead](lagging-voter-wins-the-lead.md) | A voter with a long backlog won the lead | fixed |
+| [hand-over-fails-on-slightly-slow-disks](hand-over-fails-on-slightly-slow-disks.md) | A hand-over failed on slightly slow disks | fixed |
+| [slow-preferred-voter-deposes-leaders](slow-preferred-voter-deposes-leaders.md) | A preferred voter's slow disk kept deposing leaders | fixed |
+| [hung-voter-passes-readyz](hung-voter-passes-readyz.md) | A voter with a hung disk passed `/readyz` | fixed |
+| [hand-over-while-most-disks-hang](hand-over-while-most-disks-hang.md) | A leader handed over while no vote could be synced | fixed |
+| [stopping-leader-is-elected-again](stopping-leader-is-elected-again.md) | A leader that was stopping was elected again | fixed |
