@@ -19,6 +19,8 @@ type Housekeeper struct {
 	CaughtUp, Outdated func() bool
 	// UpToDate runs a read round, and reports whether this replica could answer it from its own file.
 	UpToDate func() bool
+	// SetAsideFits reports whether the disks that were set aside are of this replica's history.
+	SetAsideFits func() bool
 }
 
 // Run does the chores until ctx ends.
@@ -59,11 +61,19 @@ func (h *Housekeeper) CatchUp(ctx context.Context) {
 		h.Replica.Logger.Warn("cannot delete the file that concedes a dispute", "error", err)
 	}
 	if dir.Doubted().Exists() {
-		if err := dir.ReleaseDoubted(h.Replica.Store.History()); err != nil {
+		if err := h.releaseDoubted(); err != nil {
 			h.Replica.Logger.Warn("cannot dispose of the quarantined disk", "error", err)
 		}
 	}
 	if kept := dir.Kept(); len(kept) > 0 {
 		h.Replica.Logger.Warn("files that may hold data found nowhere else are kept until an operator deletes them", "paths", kept)
 	}
+}
+
+func (h *Housekeeper) releaseDoubted() error {
+	disk := h.Replica.Store
+	if !h.SetAsideFits() {
+		return disk.Dir.KeepDoubted()
+	}
+	return disk.Dir.ReleaseDoubted(disk.History())
 }

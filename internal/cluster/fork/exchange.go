@@ -79,7 +79,12 @@ func (e *Examiner) exchange(ctx context.Context, to peer.Address, own Side) (oth
 	if err != nil {
 		return Side{}, err
 	}
-	reply, err := e.Network.Call(ctx, to, peer.CallHistories, body)
+	var reply []byte
+	if own.SetAside { // it may be of another cluster than either replica
+		reply, err = e.Network.Tell(ctx, to.URL, peer.CallHistories, body)
+	} else {
+		reply, err = e.Network.Call(ctx, to, peer.CallHistories, body)
+	}
 	if err != nil {
 		return Side{}, err
 	}
@@ -92,9 +97,12 @@ func (e *Examiner) serveExchange(_ context.Context, from peer.Identity, body []b
 	if err := json.Unmarshal(body, &other); err != nil {
 		return nil, err
 	}
-	// The successor of a disk that was set aside may have no cluster yet.
 	cluster := e.Store.Identity().Cluster
-	if cluster == 0 || other.Cluster != cluster || from.Cluster != cluster && !other.SetAside {
+	if cluster == 0 || from.Cluster != cluster && !other.SetAside { // that disk's successor names no cluster
+		return nil, peer.ErrOtherCluster
+	}
+	if other.Cluster != cluster {
+		e.markIfLater(other)
 		return nil, peer.ErrOtherCluster
 	}
 	return json.Marshal(e.Meet(other))
@@ -110,10 +118,6 @@ func (e *Examiner) examineAll(ctx context.Context, peers []peer.Address) {
 
 // spreadMarks passes the open marks on. It also keeps them current, and finds a choice that was made on another side.
 func (e *Examiner) spreadMarks(ctx context.Context, marked wait.Signal) {
-	pause := spreadInterval
-	if e.Raft == nil { // there can be thousands, and their searches for an upstream do the same
-		pause = patrolInterval
-	}
 	for {
 		select {
 		case <-marked:
@@ -125,7 +129,7 @@ func (e *Examiner) spreadMarks(ctx context.Context, marked wait.Signal) {
 			urls = append(urls, m.URLs...)
 		}
 		e.examineAll(ctx, append(e.Peers(), e.othersAt(urls)...))
-		wait.Sleep(ctx, pause)
+		wait.Sleep(ctx, e.spreadPause())
 	}
 }
 

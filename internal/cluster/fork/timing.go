@@ -14,6 +14,8 @@ const (
 	spreadInterval = 500 * time.Millisecond
 	// patrolInterval is how often the addresses that only the settings name are examined.
 	patrolInterval = 5 * time.Second
+	// rereadInterval is how often a quarantined disk is read again after the system has failed that.
+	rereadInterval = 250 * time.Millisecond
 	// reminderInterval is how often the log names a conflict that lasts.
 	reminderInterval = 10 * time.Second
 )

@@ -110,6 +110,9 @@ func (f *files) Create(step vfs.Step, path string) (vfs.Handle, error) {
 
 func (f *files) Open(path string, writable bool) (vfs.Handle, error) {
 	h := &handle{location: f.locate(path), writable: writable}
+	if h.machine.disk.quarantineFails.Load() && !h.operator && strings.Contains(path, "/doubted") {
+		return h, h.fail(syscall.EIO)
+	}
 	return h, h.read(func(found *inode) { h.inode = found })
 }
 

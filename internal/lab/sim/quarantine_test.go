@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
@@ -157,6 +156,8 @@ func TestAnAdmittedVoterWithNoFileStillShowsItsQuarantinedDisk(t *testing.T) {
 }
 
 // The voters go back to before a restore. Only the read replica's disk, which it then quarantines, is from after it.
+//
+// Promises: fork-8.
 func TestAReadReplicasQuarantinedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
 	playStory(t, 1, func(o operator) {
 		reader := o.machines[o.Voters]
@@ -179,6 +180,6 @@ func TestAReadReplicasQuarantinedDiskStopsTheClusterFromBeforeARestore(t *testin
 		reader.config.Prefixes = state.NewPrefixes(markerKey) // so it quarantines its disk
 		o.start(reader)
 		o.watchFor(10*time.Second, lost, reader)
-		knownbug.Fails(t, o.try(func() { o.awaitConflict(o.voters()...) }))
+		o.awaitConflict(o.voters()...)
 	})
 }

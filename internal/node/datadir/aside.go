@@ -19,13 +19,14 @@ func (d *Dir) SetAsideWithData() (_ Disk, ok bool) {
 // It also returns the last index that such a disk of this cluster is known to have had.
 func (d *Dir) SetAsideReach(cluster uint64) (last uint64, mayHaveData bool) {
 	for _, disk := range []Disk{d.doubtedAgain(), d.Doubted()} {
-		if id, _ := disk.Identity(); id.Keep { // it may be missing or damaged
+		a, err := disk.Account()
+		if a.Identity.Keep {
 			continue
 		}
-		of, history, err := disk.History()
-		if mayHaveData = mayHaveData || err != nil || history.Last > 0; of == cluster {
-			end, _ := raftlog.End(disk.Log()) // entries may follow a bad one
-			last = max(last, history.Last, end)
+		mayHaveData = mayHaveData || err != nil || a.mayHaveData()
+		if a.Cluster == cluster || a.FileCluster == cluster {
+			end, _ := raftlog.End(disk.Log()) // it may be of no known epoch
+			last = max(last, a.Last(), end)
 		}
 	}
 	return last, mayHaveData

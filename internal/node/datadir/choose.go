@@ -13,8 +13,6 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/epoch"
-	"github.com/swapline/swapline/internal/state"
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -74,25 +72,4 @@ func (d *Dir) ChoiceRequests() (take func() (shown []epoch.Name, ok bool)) {
 		}
 		return nil, false
 	}
-}
-
-// LastChoice returns that of a closed disk's storage file, and the file's revision.
-func (d Disk) LastChoice() (choice state.Choice, revision int64, err error) {
-	err = d.readFile(func(image *backend.Image) (err error) {
-		revision = image.Mark().Revision
-		choice, err = state.LastChoice(image)
-		return err
-	})
-	return choice, revision, err
-}
-
-// Lineage returns the store of a closed disk's storage file, and the clusters that the file's has replaced.
-func (d Disk) Lineage() (store state.StoreID, lineage state.Lineage, err error) {
-	err = d.readFile(func(image *backend.Image) (err error) {
-		if store, err = state.StoreOf(image); err == nil {
-			lineage, err = state.LineageOf(image)
-		}
-		return err
-	})
-	return store, lineage, err
 }

@@ -16,10 +16,11 @@ func (d Disk) EndsAt(last uint64) bool {
 		applied, sealed = image.Mark().Index, image.Sealed
 		return nil
 	})
-	if err != nil {
+	id, idErr := d.identityIfIntact()
+	if err != nil || idErr != nil {
 		return false
 	}
-	if id, _ := d.Identity(); id.Seed != nil && id.Seed.Contents.Index == last || id.Accepted.Last == last { // its log is spent
+	if id.Seed != nil && id.Seed.Contents.Index == last || id.Accepted.Last == last { // its log is spent
 		return !id.Incomplete
 	}
 	end, err := raftlog.End(d.Log())

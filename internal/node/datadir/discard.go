@@ -4,7 +4,8 @@ package datadir
 // and the storage file. Two rules hold:
 //
 //  1. Only files that Swapline made are deleted. Others are moved to kept/, but for a concession.
-//  2. A disk is deleted only if its own cluster is known to have gone on from it.
+//  2. A disk is deleted only if its own cluster is known to have gone on from it. Nothing is known of
+//     what cannot be read.
 
 import (
 	"errors"
@@ -80,38 +81,48 @@ func (d *Dir) ReleaseDoubted(history epoch.History) error {
 	if err != nil {
 		return err
 	}
+	return d.release(func(disk Disk) bool { return disk.supersededBy(live.Cluster, history) })
+}
+
+// KeepDoubted is ReleaseDoubted for disks that may have another history.
+func (d *Dir) KeepDoubted() error { return d.release(func(Disk) bool { return false }) }
+
+func (d *Dir) release(superseded func(Disk) bool) (err error) {
 	for _, disk := range []Disk{d.doubtedAgain(), d.Doubted()} {
-		if err := d.release(disk, live.Cluster, history); err != nil {
+		switch {
+		case !disk.Exists():
+		case superseded(disk):
+			err = d.Discard(disk)
+		default:
+			err = d.Keep(string(disk))
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return vfs.SyncDir("rejoin.syncdir", d.path)
 }
 
-func (d *Dir) release(disk Disk, cluster uint64, history epoch.History) error {
-	switch {
-	case !disk.Exists():
-		return nil
-	case disk.supersededBy(cluster, history):
-		return d.Discard(disk)
-	}
-	return d.Keep(string(disk))
-}
-
-// supersededBy reports whether a cluster with this history has every saved
+// supersededBy reports whether a cluster with this history is known to have every saved
 // write that the disk may hold. That is never known of another cluster, even one
 // that was founded from the same data: a read replica's disk may then be the last copy.
 func (d Disk) supersededBy(cluster uint64, history epoch.History) bool {
-	id, _ := d.Identity() // either part may be missing or damaged
-	if id.Keep || id.Witness || id.Dispute != nil {
+	a, err := d.Account()
+	id := a.Identity
+	if err != nil || a.Unknown != nil || id.Keep || id.Witness || id.Dispute != nil {
 		return false
 	}
-	fileCluster, own, _ := d.History()
-	if relation := epoch.Compare(own, history); relation == epoch.Forked || relation == epoch.Unknown && own.Newest().ID != 0 {
+	if _, err := raftlog.End(d.Log()); unlessMissing(err) != nil { // its last entries cannot be read
 		return false
+	}
+	for _, own := range a.Histories {
+		relation := epoch.Compare(own, history)
+		if relation == epoch.Forked || relation == epoch.Unknown && own.Newest().ID != 0 || own.Committed > history.Committed {
+			return false
+		}
 	}
 	ours := func(named uint64) bool { return named == 0 || named == cluster }
-	return (id.ReadReplica || id.Cluster|fileCluster != 0) && ours(id.Cluster) && ours(fileCluster) && own.Committed <= history.Committed
+	return (id.ReadReplica || id.Cluster|a.FileCluster != 0) && ours(id.Cluster) && ours(a.FileCluster)
 }
 
 // EraseLog deletes the closed disk's log.

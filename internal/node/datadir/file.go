@@ -47,11 +47,16 @@ func (d Disk) RequireWhole() error {
 	return nil
 }
 
-// blank reports whether the disk has no data, and has been in no cluster.
+// blank reports whether the disk is known to have no data, and to have been in no cluster.
 func (d Disk) blank() bool {
-	id, _ := d.Identity()
-	_, mark, err := d.Origin()
-	return err == nil && mark.Index == 0 && id.Cluster == 0
+	if _, mark, err := d.Origin(); err != nil || mark.Index > 0 { // which spares reading a long log
+		return false
+	}
+	if id, _ := d.Identity(); id.Cluster != 0 { // the account has any error
+		return false
+	}
+	a, err := d.Account()
+	return err == nil && !a.mayHaveData()
 }
 
 // Contents identifies the storage file's state, for a Seed.

@@ -41,6 +41,10 @@ func Digest(d epoch.Digests, entries []*raftpb.Entry) epoch.Digests {
 // History returns the cluster that wrote a closed disk's storage file, and the entries that the
 // file and its log have between them. Both are zero if the file is blank or missing.
 func (d Disk) History() (cluster uint64, h epoch.History, err error) {
+	id, err := d.identityIfIntact()
+	if err != nil {
+		return 0, h, err
+	}
 	err = d.readFile(func(image *backend.Image) (err error) {
 		if cluster, err = state.ClusterID(image); err == nil {
 			h, err = state.Epochs(image)
@@ -53,34 +57,43 @@ func (d Disk) History() (cluster uint64, h epoch.History, err error) {
 	if err != nil || h.Last == 0 {
 		return 0, epoch.History{}, err
 	}
-	id, _ := d.Identity() // it may be missing or damaged
-	if !id.OtherThan(cluster) {
-		h, err = d.withLog(h)
-		h = h.Recall(id.Landmarks)
-	}
-	if epoch.Compare(h, id.Accepted) == epoch.Equal {
-		h = id.Accepted
+	run, err := raftlog.LastRun(d.Log())
+	if err == nil {
+		h, err = d.withLog(id, cluster, h, run)
 	}
 	return cluster, h, err
 }
 
-// withLog adds what the log knows to the history of the storage file.
-func (d Disk) withLog(h epoch.History) (epoch.History, error) {
-	index, term := h.Last, h.Newest().Term
-	for entries, err := range raftlog.Salvage(d.Log(), index, term) {
+// withLog adds what the log and the identity know to the history of a storage file of this cluster.
+func (d Disk) withLog(id Identity, cluster uint64, h epoch.History, last raftlog.Run) (_ epoch.History, err error) {
+	if !id.OtherThan(cluster) {
+		end := raftlog.Position{Index: h.Last, Term: h.Newest().Term}
+		if h, err = d.salvage(h); err != nil {
+			return h, err
+		}
+		outline, err := raftlog.Survey(d.Log(), end)
+		if err != nil {
+			return h, err
+		}
+		h.Committed = outline.Committed.Index
+		h = h.Recall(asBoundaries(last.TermBoundaries)).Recall(id.Landmarks)
+	}
+	if epoch.Compare(h, id.Accepted) == epoch.Equal {
+		h = id.Accepted
+	}
+	return h, nil
+}
+
+// salvage extends a history by the entries of the log that follow it with no gap.
+func (d Disk) salvage(h epoch.History) (epoch.History, error) {
+	for entries, err := range raftlog.Salvage(d.Log(), h.Last, h.Newest().Term) {
 		if err != nil {
 			return h, err
 		}
 		h = Extend(h, entries)
 		h.Digests = Digest(h.Digests, entries)
 	}
-	outline, err := raftlog.Survey(d.Log(), raftlog.Position{Index: index, Term: term})
-	if err != nil {
-		return h, err
-	}
-	h.Committed = outline.Committed.Index
-	logged, err := raftlog.TermBoundaries(d.Log())
-	return h.Recall(asBoundaries(logged)), err
+	return h, nil
 }
 
 func asBoundaries(positions []raftlog.Position) (boundaries []epoch.TermBoundary) {

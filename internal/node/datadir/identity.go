@@ -80,6 +80,8 @@ type Identity struct {
 	Cleared uint64 `json:",omitempty"`
 	// Landmarks are where the terms from before the fourth version ended and began.
 	Landmarks []epoch.TermBoundary `json:",omitempty"`
+	// Provenance is a copy of what the storage file says.
+	Provenance Provenance `json:",omitzero"`
 	// Accepted is the history that an accepted disk had, as its file has since got entries that may never have been committed.
 	Accepted epoch.History `json:",omitzero"`
 	// Incomplete is set if an accepted disk may have had more than that, as its log was damaged or missing.

@@ -13,8 +13,9 @@ func (s *Store) Dispute() *datadir.Dispute { return s.dispute.Load() }
 // Disputed reports whether there is one. Nothing may then be answered from the state.
 func (s *Store) Disputed() bool { return s.Dispute() != nil }
 
-// Distrusted reports whether the state is in dispute, or its history in conflict. The replica then serves no client.
-func (s *Store) Distrusted() bool { return s.Disputed() || s.Forked() }
+// Distrusted reports whether the state is in dispute, or its history is in conflict or may be.
+// The replica then serves no client.
+func (s *Store) Distrusted() bool { return s.Disputed() || s.Forked() || s.Unjudged() }
 
 // Unopposed reports whether there is one whose other side is not among these members.
 func (s *Store) Unopposed(members []state.Member) bool {

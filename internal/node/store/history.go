@@ -22,7 +22,7 @@ type history struct {
 	digests  epoch.Digests
 	anchored bool
 
-	// unsaved is set when the identity may lack term boundaries that the log no longer has.
+	// unsaved is set when the identity may lack term boundaries or an epoch that the log no longer has.
 	unsaved, saving atomic.Bool
 	saves           sync.WaitGroup
 }
@@ -104,6 +104,7 @@ func (s *Store) Recall(boundaries []epoch.TermBoundary) {
 func (s *Store) restartHistory(file backend.Reader, logged []epoch.TermBoundary, digests epoch.Digests) error {
 	own, err := state.Epochs(file)
 	s.history.restart(own.Recall(logged).Recall(s.Identity().Landmarks), digests)
+	s.history.unsaved.Store(true)
 	return err
 }
 
@@ -192,12 +193,23 @@ func (s *Store) saveBoundaries() {
 	h.unsaved.Store(false)
 	h.saves.Go(func() {
 		defer h.saving.Store(false)
-		known, saved := s.History().TermBoundaries(), s.Identity()
-		if s.Applier.Applied() == 0 || slices.Equal(known, saved.Landmarks) && saved.Admitted.Last == 0 {
+		if s.Applier.Applied() == 0 {
 			return
 		}
-		if s.UpdateIdentity(func(id *datadir.Identity) { id.Landmarks, id.Admitted = known, epoch.History{} }) != nil {
+		known, provenance, saved := s.History().TermBoundaries(), s.provenance(), s.Identity()
+		sameProvenance := provenance.Epoch == saved.Provenance.Epoch && provenance.Lineage.Name == saved.Provenance.Lineage.Name
+		if slices.Equal(known, saved.Landmarks) && saved.Admitted.Last == 0 && sameProvenance {
+			return
+		}
+		err := s.UpdateIdentity(func(id *datadir.Identity) {
+			id.Landmarks, id.Admitted, id.Provenance = known, epoch.History{}, provenance
+		})
+		if err != nil {
 			h.unsaved.Store(true)
 		}
 	})
+}
+
+func (s *Store) provenance() datadir.Provenance {
+	return datadir.Provenance{Store: s.FileStoreID(), Lineage: s.Lineage(), Epoch: s.History().At(s.FirstIndex() - 1)}
 }

@@ -66,6 +66,7 @@ type Store struct {
 	// expected is set by Expect.
 	expected state.StoreID
 	forks    forks
+	scrutiny atomic.Int32
 	// lastDonor is the peer that Fetch last reached.
 	lastDonor peer.Address
 

@@ -25,7 +25,7 @@ func TestLandmarksAreOnlyCommittedEntriesOfTheLastRun(t *testing.T) {
 		}
 		l.Append(entries, &raftpb.HardState{Term: new(slices.Max(terms)), Commit: new(commit)})
 		synced := l.Sync()
-		if got, err := TermBoundaries(dir); errors.Join(synced, err) != nil || !slices.Equal(got, want) {
+		if got, err := LastRun(dir); errors.Join(synced, err) != nil || !slices.Equal(got.TermBoundaries, want) {
 			t.Fatalf("got %v, %v, %v, want %v", got, synced, err, want)
 		}
 	}

@@ -37,21 +37,32 @@ func Survey(dir string, after Position) (Outline, error) {
 	return o, err
 }
 
-// TermBoundaries returns the committed entries that end or begin a term, in the last unbroken
-// run of a closed log. It changes nothing.
-func TermBoundaries(dir string) (found []Position, err error) {
+// A Run is a stretch of a log with no gap.
+type Run struct {
+	// After is the entry that it follows, which need not be committed.
+	After Position
+	// Last is its last index, and Committed the last that the log knows to be committed.
+	Last, Committed uint64
+	// TermBoundaries are its committed entries that end or begin a term.
+	TermBoundaries []Position
+}
+
+// LastRun describes the last run of a closed log, which is all of a sound one. It changes nothing.
+func LastRun(dir string) (Run, error) {
 	c := newChain(0, 0)
 	defer c.close()
-	err = c.scanAll(dir, func(s *segment, f *frame) {
+	err := c.scanAll(dir, func(s *segment, f *frame) {
 		if !c.holds(f.prev) {
 			c.start, c.last, c.terms, c.spans = f.prev, f.prev.index, terms{f.prev}, nil
 		}
 		c.add(s, f)
 	})
+	run := Run{After: Position{c.start.index, c.start.term}, Last: c.last, Committed: min(c.commit, c.last)}
 	for i, first := range c.terms[1:] {
 		if first.index <= c.commit {
-			found = append(found, Position{first.index - 1, c.terms[i].term}, Position{first.index, first.term})
+			ended, begun := Position{first.index - 1, c.terms[i].term}, Position{first.index, first.term}
+			run.TermBoundaries = append(run.TermBoundaries, ended, begun)
 		}
 	}
-	return found, err
+	return run, err
 }

@@ -1,0 +1,131 @@
+//go:build !race
+
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/node/backup"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/storage/vfs"
+)
+
+// loseWriteBeside rolls every voter back but the keeper, which stays down with the only copy of a write.
+// The others go on after a resume, and save another.
+func (o operator) loseWriteBeside(keeper *machine) (lost, saved marker) {
+	rest := except(o.voters(), keeper)
+	pictures := picturesOf(rest)
+	lost = o.write(keeper)
+	time.Sleep(5 * time.Second) // for its disk to have the write as committed
+	o.crash(o.voters()...)
+	for _, p := range pictures {
+		o.revertUnseen(p)
+	}
+	o.start(rest...)
+	o.resume(rest[0])
+	for range 20 { // or the keeper's disk would be kept for being ahead
+		saved = o.write(rest[0])
+	}
+	return lost, saved
+}
+
+// garble overwrites all of a stopped machine's file.
+func (o operator) garble(path string) {
+	content, err := vfs.ReadFile(path)
+	o.must(err)
+	o.must(vfs.WriteFile("operator", path, []byte(strings.Repeat("?", len(content)))))
+}
+
+func (o operator) garbleStorageFile(m *machine) {
+	path, err := backend.NewestFile(datadir.LiveIn(m.DataDir()).State())
+	o.must(err)
+	o.garble(path)
+}
+
+// Promises: fork-8, disk-13.
+func TestAQuarantinedDiskWithAPartSpoiledStillStopsTheStore(t *testing.T) {
+	identityOf := func(m *machine) string { return filepath.Join(string(datadir.LiveIn(m.DataDir())), "identity.json") }
+	for name, spoil := range map[string]func(operator, *machine){
+		"damaged-file": operator.garbleStorageFile,
+		"missing-file": func(o operator, m *machine) {
+			o.must(vfs.RemoveAll("operator", datadir.LiveIn(m.DataDir()).State()))
+		},
+		"damaged-identity": func(o operator, m *machine) { o.garble(identityOf(m)) },
+		"missing-identity": func(o operator, m *machine) { o.must(vfs.Remove("operator", identityOf(m))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, 0, func(o operator) {
+				o.install(torture.Load{})
+				keeper, rest := o.machines[0], o.machines[1:]
+				lost, saved := o.loseWriteBeside(keeper)
+				spoil(o, keeper)
+				o.start(keeper)
+				o.watchFor(10*time.Second, lost, keeper)
+				o.awaitConflict(rest...)
+				o.choose(rest[0], saved, o.machines...)
+				o.awaitProven(keeper)
+				if kept, _ := vfs.ReadDir(filepath.Join(keeper.DataDir(), datadir.KeptName)); len(kept) != 1 {
+					o.must(fmt.Errorf("%d disks are kept, though one had a lost write", len(kept)))
+				}
+			})
+		})
+	}
+}
+
+// Promises: fork-8, disk-13.
+func TestAReplicaServesNobodyWhileItCannotReadItsQuarantinedDisk(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		keeper, rest := o.machines[0], o.machines[1:]
+		lost, saved := o.loseWriteBeside(keeper)
+		o.must(keeper.picture().RestoreCopy())
+		keeper.disk.quarantineFails.Store(true)
+		o.start(keeper)
+		o.watchFor(10*time.Second, lost, keeper)
+		reason := keeper.process.Load().replica.Load().Self().Standstill()
+		if !strings.Contains(fmt.Sprint(reason), "cannot read the quarantined disk") {
+			o.must(errors.Join(errors.New("it does not say what it waits for"), reason))
+		}
+
+		keeper.disk.quarantineFails.Store(false)
+		o.awaitConflict(rest...)
+		o.choose(rest[0], saved, o.machines...)
+	})
+}
+
+// Only the identity then says which cluster the disk's has replaced.
+//
+// Promises: fork-8.
+func TestAReadReplicasDamagedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
+	playStory(t, 1, func(o operator) {
+		reader := o.machines[o.Voters]
+		o.install(torture.Load{})
+		o.requireAllServe()
+		path, _ := o.backUp()
+		pictures := picturesOf(o.voters())
+		o.restore(path, backup.Options{}, o.voters()...)
+		o.start(o.voters()...)
+		o.read(o.write(o.machines[0]), reader)
+		time.Sleep(5 * time.Second) // for it to have a file
+		lost := o.write(o.machines[0])
+		time.Sleep(5 * time.Second) // for its disk to have the write
+		o.crash(o.machines...)
+		for _, p := range pictures {
+			o.revertUnseen(p)
+		}
+		o.start(o.voters()...)
+		o.write(o.machines[0])
+
+		o.garbleStorageFile(reader)
+		o.start(reader)
+		o.watchFor(10*time.Second, lost, reader)
+		o.awaitConflict(o.voters()...)
+	})
+}
