@@ -20,7 +20,7 @@ import (
 // Application is a new disk's request for the place of the member with its peer URL.
 // A leader refuses it with the code NotFound or FailedPrecondition, and a reason to log.
 type Application struct {
-	// Disk is the random ID that the disk has drawn.
+	// Disk is a random ID that the disk has drawn in this run.
 	Disk     uint64
 	PeerURLs []string
 	// Concedes is set if an operator has said that the last disk was on the wrong side of a dispute.
@@ -49,6 +49,9 @@ type Admission struct {
 
 // rejoin applies for a place in the cluster that was decided on.
 func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
+	if err := s.drawApplicantID(); err != nil {
+		return err
+	}
 	consent, refusal := s.apply(ctx, d.cluster, s.addressesOf(ctx, d.members, now.toAsk()), s.setAside())
 	switch {
 	case refusal != "":
@@ -63,6 +66,17 @@ func (s *starter) rejoin(ctx context.Context, d decision, now situation) error {
 			Members: consent.Members, Admitted: consent.History, Reassigned: id.Reassigned,
 		}
 	})
+}
+
+// drawApplicantID gives the disk a new ID before the first application of a run. A leader repeats its consent to an
+// ID that it knows, and this disk may have been admitted, have voted, and have been rolled back to when it was empty.
+func (s *starter) drawApplicantID() error {
+	if s.applied {
+		return nil
+	}
+	err := s.store.UpdateIdentity(func(id *datadir.Identity) { id.Member = datadir.NewID() })
+	s.applied = err == nil
+	return err
 }
 
 // addressesOf returns the URLs at which a cluster answers. The others that it lists may lead to another store.

@@ -32,6 +32,8 @@ type starter struct {
 	unreadable error
 	// setAside is the argument of Join.
 	setAside func() json.RawMessage
+	// applied is set once Join has drawn the ID under which it applies for a place.
+	applied bool
 
 	listener listener
 	claims   claims
