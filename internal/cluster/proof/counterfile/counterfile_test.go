@@ -202,7 +202,7 @@ func TestEitherOfTwoPlacesIsEnoughAndACleanedOneIsFilledAgain(t *testing.T) {
 func TestCounterThatMissedAWriteIsRemoved(t *testing.T) {
 	c := open(t, machine{runtimeDir: t.TempDir()}, "")
 	must(t, c.Write(key, 7))
-	must(t, c.places[0].file.Truncate(0))
+	must(t, c.places[0].file.Close())
 	if c.Write(key, 8) == nil || c.Write(key, 9) == nil {
 		t.Fatal("a failed write was not reported")
 	}

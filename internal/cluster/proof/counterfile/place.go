@@ -17,7 +17,9 @@ type place struct {
 	// lasting is set on a second device. That may be restored with the data's, so its counters prove nothing.
 	lasting bool
 
-	file *mappedFile
+	// file is written by system calls. A store into a mapped page would be quicker, but if its device hangs,
+	// Go cannot preempt the goroutine that waits for the page, and the next collection stops the whole process.
+	file *os.File
 	err  error // why there is no file
 }
 
@@ -28,47 +30,43 @@ func counterPath(dir string, key proof.Key) string {
 }
 
 func (p *place) read(key proof.Key, boot bootID) proof.Reading {
-	r, ok := readRecordIn(p.dir, key)
-	return proof.Reading{Value: r.value, Exact: ok && !p.lasting && r.boot == boot, Note: r.note}
-}
-
-// readRecordIn opens the file for writing too, since one that cannot be written has missed writes.
-func readRecordIn(dir string, key proof.Key) (_ record, ok bool) {
-	if claim(dir) != nil {
-		return record{}, false
+	r, err := readRecordIn(p.dir, key)
+	if errors.Is(err, errNoRecord) {
+		return proof.Reading{}
 	}
-	f, err := os.OpenFile(counterPath(dir, key), os.O_RDWR, 0)
-	if err != nil {
-		return record{}, false
-	}
-	defer f.Close()
-	return readRecord(f)
+	return proof.Reading{Value: r.value, Exact: err == nil && !p.lasting && r.boot == boot, Note: r.note, Err: err}
 }
 
 // open starts writing a key's file with this record.
-func (p *place) open(key proof.Key, r record) {
+func (p *place) open(key proof.Key, record []byte) {
 	p.close()
 	if p.err = claim(p.dir); p.err != nil {
 		return
 	}
 	sweep(p.dir, p.path(key))
 	var err error
-	p.file, err = createMapped(p.path(key), r)
-	if err == nil && p.lasting {
-		err = p.file.Sync() // so that a power cut leaves at least this value
-	}
+	p.file, err = os.OpenFile(p.path(key), os.O_WRONLY|os.O_CREATE, 0o600)
 	p.check(key, err)
-}
-
-func (p *place) write(key proof.Key, value uint64) {
-	if p.file != nil {
-		p.check(key, p.file.setValue(value))
+	p.write(key, record)
+	if p.file != nil && p.lasting {
+		p.check(key, p.file.Sync()) // so that a power cut leaves at least this value
 	}
 }
 
-// check gives up a file that has missed a write.
+func (p *place) write(key proof.Key, record []byte) {
+	if p.file != nil {
+		_, err := p.file.WriteAt(record, 0)
+		p.check(key, err)
+	}
+}
+
+// check gives up a file that has missed a write. A lasting one stays, since it can still expose a disk.
 func (p *place) check(key proof.Key, err error) {
-	if p.err = err; err != nil {
+	switch p.err = err; {
+	case err == nil:
+	case p.lasting:
+		p.close()
+	default:
 		p.erase(key)
 	}
 }
@@ -93,18 +91,19 @@ func (p *place) erase(key proof.Key) {
 // distrust removes a counter that could prove a disk. A lasting one stays, to expose a later revert.
 // It loses its boot, by which release 5 would take it for a proof.
 func (p *place) distrust(key proof.Key) {
-	old, ok := readRecordIn(p.dir, key)
-	if !p.lasting || !ok {
+	if !p.lasting {
 		p.erase(key)
 		return
 	}
-	p.open(key, record{value: old.value, note: old.note})
+	if old, err := readRecordIn(p.dir, key); err == nil {
+		p.open(key, record{value: old.value, note: old.note}.encode())
+	}
 	p.close()
 }
 
 func (p *place) close() {
 	if p.file != nil {
-		_ = p.file.close() // nothing rests on it
+		_ = p.file.Close() // nothing rests on it
 		p.file = nil
 	}
 }

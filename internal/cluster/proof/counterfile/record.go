@@ -6,19 +6,21 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
-	"runtime/debug"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
-	"unsafe"
+
+	"github.com/swapline/swapline/internal/cluster/proof"
 )
 
 // bootID is the kernel's random name for one boot, as text.
 type bootID [36]byte
 
-// record is the whole of a file. Writes are not synced, so the value is exact only during the boot that wrote it.
+// noBoot is the name of none.
+var noBoot = bootID{'-'}
+
+// record is the whole of a file. No write waits for a sync, so the value is exact only during the boot that wrote it.
 type record struct {
 	value uint64
 	boot  bootID
@@ -40,15 +42,15 @@ func noteLine(note string) string {
 	return fmt.Sprintf("%x %s\n", crc32.ChecksumIEEE([]byte(note)), note)
 }
 
-func (r record) writeTo(f *os.File) error {
-	_, err := f.WriteAt(slices.Concat(binary.NativeEndian.AppendUint64(nil, pack(r.value)), r.boot[:], []byte(noteLine(r.note))), 0)
-	return err
+// encode returns a file's content.
+func (r record) encode() []byte {
+	data := binary.NativeEndian.AppendUint64(nil, pack(r.value))
+	return append(append(data, r.boot[:]...), noteLine(r.note)...)
 }
 
-func readRecord(f *os.File) (_ record, ok bool) {
+func decodeRecord(data []byte) (_ record, ok bool) {
 	const noteAt = wordSize + len(bootID{})
-	data, err := io.ReadAll(f)
-	if err != nil || len(data) < noteAt {
+	if len(data) < noteAt {
 		return record{}, false
 	}
 	word := binary.NativeEndian.Uint64(data)
@@ -60,37 +62,39 @@ func readRecord(f *os.File) (_ record, ok bool) {
 	return record{word >> checksumBits, bootID(data[wordSize:]), note}, true
 }
 
-// mappedFile holds a record whose value is set without a system call.
-type mappedFile struct {
-	*os.File
-	word []byte
-}
+// errNoRecord means that a directory has no counter to believe.
+var errNoRecord = errors.New("no counter")
 
-func createMapped(path string, r record) (*mappedFile, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	m := &mappedFile{File: f}
-	if err = r.writeTo(f); err == nil {
-		m.word, err = syscall.Mmap(int(f.Fd()), 0, wordSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map %s: %w", path, err), f.Close())
-	}
-	return m, nil
-}
-
-// setValue fails if the file was cut short, or its device is full or broken.
-func (m *mappedFile) setValue(value uint64) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if fault := recover(); fault != nil {
-			err = fmt.Errorf("write %s: %v", m.Name(), fault)
+// readRecordIn fails with errNoRecord, or else because the system cannot read a counter that may be there.
+// A file that cannot be written has missed writes, so its record is of no boot.
+func readRecordIn(dir string, key proof.Key) (record, error) {
+	if err := checkOwn(dir); err != nil {
+		if _, bySystem := errors.AsType[syscall.Errno](err); bySystem && !errors.Is(err, fs.ErrNotExist) {
+			return record{}, err
 		}
-	}()
-	atomic.StoreUint64((*uint64)(unsafe.Pointer(&m.word[0])), pack(value))
-	return nil
+		return record{}, errNoRecord
+	}
+	f, err := os.OpenFile(counterPath(dir, key), os.O_RDWR, 0)
+	writable := err == nil
+	if !writable {
+		f, err = os.Open(counterPath(dir, key))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return record{}, errNoRecord
+	} else if err != nil {
+		return record{}, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(f)
+	if err != nil {
+		return record{}, err
+	}
+	r, ok := decodeRecord(data)
+	if !ok {
+		return record{}, errNoRecord
+	}
+	if !writable {
+		r.boot = noBoot
+	}
+	return r, nil
 }
-
-func (m *mappedFile) close() error { return errors.Join(syscall.Munmap(m.word), m.Close()) }
