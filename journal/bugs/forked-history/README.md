@@ -6,13 +6,16 @@
 
 | Entry | About | Status |
 |---|---|---|
+| [added-voter-returns-blank-under-its-old-id](added-voter-returns-blank-under-its-old-id.md) | An added voter that was rolled back to its empty disk voted under its old ID | fixed |
 | [clone-with-memory-keeps-its-id](clone-with-memory-keeps-its-id.md) | A voter cloned with its memory ran beside the original | fixed |
 | [copy-displaces-its-original](copy-displaces-its-original.md) | A copy of a voter's volume displaced its original | open |
 | [counter-proves-a-disk-that-ran-on-the-third-release](counter-proves-a-disk-that-ran-on-the-third-release.md) | A counter proved a reverted disk that had run on the third release | replaced |
 | [first-voter-reverted-to-before-its-upgrade](first-voter-reverted-to-before-its-upgrade.md) | A first voter that was reverted to before its upgrade kept its own history | replaced |
 | [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | fixed |
+| [lasting-counter-misses-a-burst](lasting-counter-misses-a-burst.md) | The lasting counter missed the end of a burst, so a rollback passed | fixed |
 | [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
 | [paused-read-replica-answers-after-a-rollback](paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes | fixed |
+| [quarantined-disk-is-compared-late](quarantined-disk-is-compared-late.md) | A quarantined disk was compared late, or with nobody | fixed |
 | [read-replica-answers-just-after-a-rollback](read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback | fixed |
 | [read-replica-outlives-a-rollback](read-replica-outlives-a-rollback.md) | A read replica went on with writes that the voters had lost | replaced |
 | [read-replica-slips-past-the-comparison-of-terms](read-replica-slips-past-the-comparison-of-terms.md) | A read replica with lost writes got past the comparison of terms | replaced |

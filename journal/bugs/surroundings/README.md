@@ -12,6 +12,7 @@
 | [failed-replica-waits-for-its-log](failed-replica-waits-for-its-log.md) | A replica that had failed did not exit while nothing read its log | fixed |
 | [few-descriptors-raise-no-alert](few-descriptors-raise-no-alert.md) | Under a low open-file limit, clients were refused with no alert | fixed |
 | [host-stops-with-its-log](host-stops-with-its-log.md) | `swapline host` stopped with the reader of its log | fixed |
+| [hung-counter-volume-stops-the-whole-voter](hung-counter-volume-stops-the-whole-voter.md) | A hung counter volume stopped the whole voter | fixed |
 | [kept-read-replica-disk-cannot-be-saved](kept-read-replica-disk-cannot-be-saved.md) | The manual's way to a kept disk's data failed for a read replica | fixed |
 | [log-reader-stalls](log-reader-stalls.md) | A replica froze when nothing read its log | fixed |
 | [manual-copies-a-link-to-the-data-directory](manual-copies-a-link-to-the-data-directory.md) | The manual's copy of a data directory could be the directory itself | fixed |

@@ -13,3 +13,4 @@
 | [unmarked-batch-is-lost-unnoticed](unmarked-batch-is-lost-unnoticed.md) | A disk could lose the last 250 ms of acknowledged writes unnoticed | fixed |
 | [log-has-no-scrub](log-has-no-scrub.md) | The log has no scrub | fixed |
 | [damaged-version-passes-for-a-later-release](damaged-version-passes-for-a-later-release.md) | A flipped bit in an identity's version made the replica exit at every start | fixed |
+| [unreadable-quarantined-disk-is-deleted](unreadable-quarantined-disk-is-deleted.md) | A quarantined disk that could not be read passed for blank, and was deleted | fixed |
