@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -112,8 +113,8 @@ func (c *call) judge(ctx context.Context, err error) error {
 		return errNoAnchor
 	case !doubt || replyMissing(err):
 		return err
-	case !hasID && status.Code(err) != codes.Canceled && status.Code(err) != codes.DeadlineExceeded:
-		return err // the only copy's own
+	case !hasID && status.Code(err) == codes.Unavailable && OutcomeUnknown(err):
+		return err // which says as much
 	}
 	return unknown(err)
 }
@@ -224,7 +225,7 @@ func (c *call) send(ctx context.Context, cancel context.CancelFunc, l *link, rep
 	var t *token
 	var err error
 	if c.method != pb.Auth_Authenticate_FullMethodName {
-		t, err = c.conn.login.tokenFor(ctx, l, false)
+		t, err = c.conn.login.tokenFor(ctx, l)
 	}
 	if err == nil {
 		err = c.exchange(t.attach(ctx), cancel, l, reply, first)
@@ -257,10 +258,12 @@ func (c *call) exchange(
 		options = c.options
 	}
 	var reached peer.Peer
-	err = l.conn.Invoke(ctx, c.method, request, reply, append(failFast(options), grpc.Peer(&reached))...)
+	var trailers metadata.MD
+	options = append(failFast(options), grpc.Peer(&reached), grpc.Trailer(&trailers))
+	err = l.conn.Invoke(ctx, c.method, request, reply, options...)
 	switch {
 	case c.class == write || c.class == order:
-		if err != nil && (reached.Addr == nil || !OutcomeUnknown(err)) {
+		if err != nil && (reached.Addr == nil || l.refused(err, trailers) || tooLargeToSend(request, options)) {
 			c.copies.ruleOut()
 		}
 		if is(err, clientwire.ErrForgotten) {

@@ -35,6 +35,7 @@ type Config struct {
 	// Username and Password log in. Without them, the certificate in TLS names the user.
 	Username, Password string
 	// Token, in their place, returns a token such as a JWT. It is asked again for each stream, and after a refusal.
+	// While it fails or is slow, the last token is used until a replica refuses that. Streams then wait for the next.
 	Token func(context.Context) (string, error)
 
 	// Zone is where this program runs, as the replicas' --zone spells it.

@@ -58,7 +58,7 @@ func NewConn(config Config) (*Conn, error) {
 		}
 		p.endpoints = append(p.endpoints, newEndpoint(at, true))
 	}
-	c := &Conn{pool: p, login: login{config: &p.config, turn: make(chan struct{}, 1)}}
+	c := &Conn{pool: p, login: login{pool: p, turn: make(chan struct{}, 1)}}
 	c.hedges.Burst, c.retries.Burst = rules.MostHedges, rules.MostRetries
 	p.life, c.close = context.WithCancel(context.Background())
 	if !config.NoDiscovery || config.Zone != "" {
@@ -103,7 +103,7 @@ func (c *Conn) NewStream(
 
 // failFast overrides etcd's default. A link that has ended is never ready again.
 func failFast(options []grpc.CallOption) []grpc.CallOption {
-	return append(append(make([]grpc.CallOption, 0, len(options)+2), options...), grpc.WaitForReady(false))
+	return append(append(make([]grpc.CallOption, 0, len(options)+3), options...), grpc.WaitForReady(false))
 }
 
 // show notes the header of a reply that is about to reach a caller. It may be nil.

@@ -20,7 +20,7 @@ type dialRace struct {
 	// waiting have not been dialled yet, and refused have failed.
 	waiting, refused []candidate
 	running          int
-	zones            []string // of those that have been dialled
+	dialled          []candidate
 }
 
 type dialResult struct {
@@ -30,7 +30,8 @@ type dialResult struct {
 }
 
 // dialFirst returns a link to the first candidate that serves or, failing that, to one that at least answers.
-func (p *pool) dialFirst(candidates []candidate) (*link, error) {
+// If it insists, it dials those that have refused again while any dial is under way.
+func (p *pool) dialFirst(candidates []candidate, insist bool) (*link, error) {
 	ctx, cancel := context.WithCancel(p.life)
 	defer cancel()
 	race := dialRace{pool: p, results: make(chan dialResult), waiting: candidates}
@@ -59,7 +60,7 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 			if len(race.waiting) == 0 && best != nil {
 				return best, nil
 			}
-			if len(race.waiting) == 0 && stagger == rules.LongestRedial { // one may be back before a dark one's dial has ended
+			if insist && len(race.waiting) == 0 && stagger == rules.LongestRedial { // one may be back before a dark one's dial ends
 				race.waiting, race.refused = race.refused, nil
 			}
 			stagger = min(2*stagger, rules.LongestRedial)
@@ -73,30 +74,60 @@ func (p *pool) dialFirst(candidates []candidate) (*link, error) {
 }
 
 // start dials the next candidate, if there is one.
-// After a slow dial it tries another zone, since the first may be dark.
 func (r *dialRace) start(ctx context.Context, afterSlow bool) {
 	if len(r.waiting) == 0 {
 		return
 	}
 	next := 0
 	if afterSlow {
-		next = max(0, slices.IndexFunc(r.waiting, func(c candidate) bool { return !slices.Contains(r.zones, c.zone) }))
+		next = r.leastLikeTheSlow()
 	}
 	go r.dial(ctx, r.waiting[next])
-	r.zones = append(r.zones, r.waiting[next].zone)
+	r.dialled = append(r.dialled, r.waiting[next])
 	r.waiting = slices.Delete(r.waiting, next, next+1)
 	r.running++
 }
 
+// leastLikeTheSlow picks a candidate that is unlikely to share the fate of those that have been dialled.
+// Their zone may be dark, or a firewall may stand before all that were only discovered.
+func (r *dialRace) leastLikeTheSlow() int {
+	best, most := 0, 0
+	for i, c := range r.waiting {
+		differences := 0
+		if c.proven && !slices.ContainsFunc(r.dialled, func(slow candidate) bool { return slow.proven }) {
+			differences += 2
+		}
+		if !slices.ContainsFunc(r.dialled, func(slow candidate) bool { return slow.zone == c.zone }) {
+			differences++
+		}
+		if differences > most && !c.suspect {
+			best, most = i, differences
+		}
+	}
+	return best
+}
+
+// noteDial takes the outcome of a dial. l is nil if it has failed.
+func (p *pool) noteDial(e *endpoint, l *link, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l == nil && !e.proven() && e.failed.IsZero() && p.life.Err() == nil {
+		p.config.Logger.Warn("swapline: a replica that was discovered cannot be reached", "error", err)
+	}
+	e.answered = e.answered || l != nil
+	if l == nil || !l.serving {
+		e.failed = time.Now()
+	}
+}
+
 func (r *dialRace) dial(ctx context.Context, c candidate) {
+	began := time.Now()
 	l, err := r.pool.dial(ctx, c.endpoint)
 	if err != nil {
 		err = fmt.Errorf("%s: %s", c.address, messageOf(err))
 	}
-	if l == nil || !l.serving {
-		r.pool.mu.Lock()
-		c.failed = time.Now()
-		r.pool.mu.Unlock()
+	if l != nil || ctx.Err() == nil || time.Since(began) >= rules.DialStagger { // or else it has only lost the race
+		r.pool.noteDial(c.endpoint, l, err)
 	}
 	select {
 	case r.results <- dialResult{c, l, err}:
@@ -127,7 +158,7 @@ func (p *pool) improve() {
 		return old == nil || shunned || c.rank(p.config.Zone) >= old.endpoint.rank(p.config.Zone)
 	})
 	p.mu.Unlock()
-	l, _ := p.dialFirst(candidates) // the present link will do
+	l, _ := p.dialFirst(candidates[:min(len(candidates), rules.MostRefusals)], false) // the present link will do
 	if l == nil {
 		return
 	}

@@ -76,7 +76,11 @@ func (d *download) startOn(l *link, reply proto.Message) (err error) {
 	ctx, finish := context.WithCancel(d.ctx)
 	context.AfterFunc(ctx, l.release)
 	d.link, d.finish = l, finish
-	if d.upstream, err = d.open(ctx, l); err != nil {
+	t, _, err := d.conn.login.freshToken(ctx, l)
+	if err == nil {
+		d.upstream, err = l.conn.NewStream(t.attach(ctx), d.desc, d.method, d.options...)
+	}
+	if err != nil {
 		finish()
 		return err
 	}

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"errors"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/serve/identity/identitytest"
 )
 
@@ -68,10 +66,8 @@ func TestARestoreEndsOnlyTheRegistrationWhoseKeysItTakes(t *testing.T) {
 	f.check(<-registered)
 
 	f.check(n.Wipe())
-	restore := []string{"snapshot", "restore", backup, "--name", n.Name, "--data-dir", n.DataDir}
-	f.check(exec.CommandContext(f.ctx, clustertest.Binary(t), restore...).Run())
 	keptUntil, secondUntil := kept.HeldUntil(), second.HeldUntil()
-	f.check(n.Start())
+	f.restore(backup)
 	awaitRenewalOrEnd := func(r *client.Registration, before time.Time) {
 		f.check(cluster.Poll(f.ctx, func() error {
 			if r.Err() == nil && !r.HeldUntil().After(before) {

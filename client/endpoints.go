@@ -48,6 +48,8 @@ type endpoint struct {
 	// lot orders endpoints of one rank. Each client draws its own, which spreads a fleet.
 	lot    uint32
 	failed time.Time
+	// answered is set once a dial has succeeded. A replica that was only discovered may be out of this machine's reach.
+	answered bool
 	// replica is set once some replica has described it.
 	replica *clientwire.Replica
 }
@@ -83,21 +85,40 @@ func (e *endpoint) rank(zone string) rank {
 type candidate struct {
 	*endpoint
 	zone string
+	// proven is set if it was given, or has answered. suspect is set if it is in use, or should be dialled last.
+	proven, suspect bool
+}
+
+func (e *endpoint) proven() bool { return e.given || e.answered }
+
+// outOfReach reports whether it has been tried, and has never answered.
+func (e *endpoint) outOfReach() bool { return !e.proven() && !e.failed.IsZero() }
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
 }
 
 // candidates returns the endpoints, best first. The one in use comes last. p.mu must be held.
 func (p *pool) candidates() []candidate {
 	sorted := slices.SortedFunc(slices.Values(p.endpoints), func(a, b *endpoint) int {
 		return cmp.Or(
-			cmp.Compare(p.uses(a), p.uses(b)),
+			falseFirst(p.uses(a), p.uses(b)),
 			rules.ShunnedSince(a.failed).Compare(rules.ShunnedSince(b.failed)),
+			falseFirst(a.outOfReach(), b.outOfReach()),
 			cmp.Compare(a.rank(p.config.Zone), b.rank(p.config.Zone)),
 			cmp.Compare(a.lot, b.lot),
 		)
 	})
 	all := make([]candidate, len(sorted))
 	for i, e := range sorted {
-		all[i].endpoint = e
+		suspect := p.uses(e) || e.outOfReach() || !rules.ShunnedSince(e.failed).IsZero()
+		all[i] = candidate{endpoint: e, proven: e.proven(), suspect: suspect}
 		if e.replica != nil {
 			all[i].zone = e.replica.Zone
 		}
@@ -105,12 +126,7 @@ func (p *pool) candidates() []candidate {
 	return all
 }
 
-func (p *pool) uses(e *endpoint) (links int) {
-	if p.current != nil && p.current.endpoint.place == e.place {
-		return 1
-	}
-	return 0
-}
+func (p *pool) uses(e *endpoint) bool { return p.current != nil && p.current.endpoint.place == e.place }
 
 // expects reports whether a replica that names a cluster may be used at an endpoint. An address that was
 // only discovered can pass to another cluster's replica. Which cluster is at a given one is the caller's business.

@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/clientwire/rules"
@@ -19,22 +22,37 @@ import (
 
 const unknownPrefix = "swapline: the write may have been applied: "
 
-// errNeverSent is what etcd's client, and so a replica that speaks to it, says of a call that had no effect.
-var errNeverSent = status.Error(codes.Unavailable, "there is no connection available")
-
 // OutcomeUnknown reports whether a write that ended in err may have been applied, or may yet be.
 // After any other error it never is.
+//
+// etcd's client keeps only an error's code and text. So this package gives the code of a refusal to no write of
+// which a copy is in doubt. What gRPC makes of the proxy's reply is told from a refusal here.
 func OutcomeUnknown(err error) bool {
 	if known, ok := errors.AsType[rpctypes.EtcdError](err); ok {
 		err = status.Error(known.Code(), known.Error())
 	}
-	switch status.Code(err) {
-	case codes.Unavailable:
-		return !is(err, errNeverSent, rpctypes.ErrGRPCNoLeader)
-	case codes.Canceled, codes.DeadlineExceeded, codes.Internal, codes.Unknown, codes.DataLoss:
-		return true
+	s := status.Convert(err)
+	fromGRPC := strings.HasPrefix(s.Message(), "grpc: received") || strings.HasPrefix(s.Message(), "stream terminated")
+	return err != nil && (fromGRPC || !clientwire.IsRefusal(s))
+}
+
+// refused reports whether the link's replica has said that a call had no effect.
+// Release 6 and etcd have only the status to say so with.
+func (l *link) refused(err error, trailers metadata.MD) bool {
+	if l.marksRefusals {
+		return len(trailers[clientwire.RefusedTrailer]) > 0
 	}
-	return false
+	return !OutcomeUnknown(err)
+}
+
+// tooLargeToSend reports whether the caller's own limit has kept a request back.
+func tooLargeToSend(request proto.Message, options []grpc.CallOption) (tooLarge bool) {
+	for _, option := range options { // the last one counts
+		if limit, ok := option.(grpc.MaxSendMsgSizeCallOption); ok {
+			tooLarge = proto.Size(request) > limit.MaxSendMsgSize
+		}
+	}
+	return tooLarge
 }
 
 // unknown ends a write that cannot be settled. Its code is one on which etcd's clients do not send a write again.

@@ -16,6 +16,7 @@ type keepAlives struct {
 
 func (*keepAlives) newReply() proto.Message { return new(pb.LeaseKeepAliveResponse) }
 func (*keepAlives) tick() proto.Message     { return nil }
+func (*keepAlives) resuming() bool          { return false }
 func (k *keepAlives) unanswered() int       { return len(k.pending) }
 func (k *keepAlives) idle() bool            { return len(k.pending) == 0 }
 
@@ -35,7 +36,7 @@ func (k *keepAlives) resume(*link) (requests []proto.Message) {
 	return requests
 }
 
-func (k *keepAlives) answer(reply proto.Message) (deliver []proto.Message, send proto.Message, _ error) {
+func (k *keepAlives) answer(reply proto.Message) (deliver, send []proto.Message, _ error) {
 	// It is the first, unless the caller is etcd's Go client, which replicas answer in any order.
 	if i := slices.Index(k.pending, reply.(*pb.LeaseKeepAliveResponse).ID); i >= 0 {
 		copy(k.pending[1:], k.pending[:i])

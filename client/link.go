@@ -41,7 +41,10 @@ type link struct {
 	// serving is what its health check said at the dial.
 	serving bool
 	// ofSwapline is set if that check named a cluster, which etcd and proxies do not.
-	ofSwapline bool
+	ofSwapline    bool
+	marksRefusals bool
+	// progressInDoubt is set until the replica is known to send no notification ahead of its events.
+	progressInDoubt atomic.Bool
 
 	// left ends once the link takes no new call, and open once it is closed.
 	left, open    context.Context
@@ -92,6 +95,8 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 		return nil, err
 	}
 	l.ofSwapline = len(headers[clientwire.ClusterHeader]) > 0
+	l.marksRefusals = len(headers[clientwire.MarksHeader]) > 0
+	l.progressInDoubt.Store(!l.ofSwapline)
 	go l.watchOver()
 	return l, nil
 }

@@ -123,7 +123,7 @@ func (p *pool) dialRound() {
 	candidates := p.candidates()
 	p.mu.Unlock()
 
-	l, err := p.dialFirst(candidates)
+	l, err := p.dialFirst(candidates, true)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

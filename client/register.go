@@ -5,24 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/swapline/swapline/internal/clientwire/rules"
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// ErrLeaseLost says that the store has ended a registration's lease, or has refused to renew it until its time
-// ran out, or was restored without its keys. Another may hold its keys now.
+// ErrLeaseLost says that the store has ended a registration's lease, or has refused to renew it for a whole
+// TTL, or no longer has its keys on it. Another may hold its keys now.
 var ErrLeaseLost = errors.New("swapline: the lease is lost")
 
 var errUnanswered = errors.New("swapline: a renewal has had no answer for a whole TTL")
@@ -54,12 +51,15 @@ type Registration struct {
 	end       context.CancelCauseFunc
 	stopped   chan struct{}
 
-	// ttl is what the store has last granted. It belongs to whoever renews.
-	ttl time.Duration
-
-	// gets read the keys. claimedIn is the cluster in which they were last seen on the lease, or zero before the claim.
-	gets      []clientv3.Op
+	// keys are sorted. claimedIn is the cluster in which they were last seen on the lease, or zero before the claim.
+	keys      []string
 	claimedIn atomic.Uint64
+
+	// These belong to whoever renews. ttl is what the store has last granted, and filedIn the cluster in the file.
+	ttl     time.Duration
+	file    leaseFile
+	purpose uint32
+	filedIn uint64
 }
 
 // Register takes a lease, waits until no other lease holds any of the keys, and writes them.
@@ -75,8 +75,11 @@ func (c *Client) Register(ctx context.Context, options RegisterOptions) (*Regist
 	if err != nil {
 		return nil, err
 	}
-	r := &Registration{client: c, stopped: make(chan struct{})}
-	if err := r.takeLease(ctx, file, options); err != nil {
+	r := &Registration{
+		client: c, stopped: make(chan struct{}),
+		keys: slices.Sorted(maps.Keys(options.Keys)), file: file, purpose: options.purpose(),
+	}
+	if err := r.takeLease(ctx, options.TTL); err != nil {
 		file.close()
 		return nil, err
 	}
@@ -108,13 +111,6 @@ func (r *Registration) Done() <-chan struct{} { return r.life.Done() }
 // Err is nil until Done is closed.
 func (r *Registration) Err() error { return context.Cause(r.life) }
 
-// Put writes a key under the lease.
-// The store refuses that once the lease has ended, so it cannot overwrite a successor's.
-func (r *Registration) Put(ctx context.Context, key, value string) error {
-	_, err := r.client.Put(ctx, key, value, clientv3.WithLease(r.lease))
-	return r.noteLoss(err)
-}
-
 // Close stops renewing. The keys stay for the rest of the TTL, in which a restart can take them up.
 func (r *Registration) Close() {
 	r.end(ErrClosed)
@@ -135,6 +131,10 @@ func (r *Registration) noteLoss(err error) error {
 	if !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		return err
 	}
+	return r.lose()
+}
+
+func (r *Registration) lose() error {
 	r.end(ErrLeaseLost)
 	return ErrLeaseLost
 }
@@ -145,50 +145,76 @@ func (r *Registration) noteRenewal(sent time.Time, seconds int64) {
 }
 
 // takeLease renews the lease in the file, or else is granted a new one.
-func (r *Registration) takeLease(ctx context.Context, file leaseFile, options RegisterOptions) error {
-	seconds := int64((options.TTL + time.Second - 1) / time.Second)
-	if cluster, id, purpose := file.read(); id != 0 {
-		sent := time.Now()
-		reply, err := r.client.KeepAliveOnce(ctx, id)
-		if err == nil && reply.GetClusterId() == cluster {
-			if purpose == options.purpose() {
-				r.lease = id
-				r.noteRenewal(sent, reply.TTL)
-				return nil
-			}
-			_, err = r.client.Revoke(ctx, id)
-		}
-		if err != nil && !errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			return err
-		}
+func (r *Registration) takeLease(ctx context.Context, ttl time.Duration) error {
+	if resumed, err := r.resumeLease(ctx); resumed || err != nil && !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return err
 	}
 	sent := time.Now()
-	grant, err := r.client.Grant(ctx, seconds)
+	grant, err := r.client.Grant(ctx, int64((ttl+time.Second-1)/time.Second))
 	if err != nil {
 		return err
 	}
-	r.lease = grant.ID
+	r.lease, r.filedIn = grant.ID, 0
 	r.noteRenewal(sent, grant.TTL)
-	return file.write(grant.GetClusterId(), grant.ID, options.purpose())
+	return r.saveLease(grant.GetClusterId())
+}
+
+// resumeLease takes up the lease in the file, or revokes it if it had another purpose.
+func (r *Registration) resumeLease(ctx context.Context) (resumed bool, _ error) {
+	var purpose uint32
+	if r.filedIn, r.lease, purpose = r.file.read(); r.lease == 0 {
+		return false, nil
+	}
+	sent := time.Now()
+	reply, err := r.client.KeepAliveOnce(ctx, r.lease)
+	if err != nil {
+		return false, err
+	}
+	if reply.GetClusterId() != r.filedIn { // after a restore, only the keys tell the lease from a stranger's
+		if held, err := r.holdsKeys(ctx); err != nil || !held || len(r.keys) == 0 {
+			return false, err
+		}
+	}
+	if purpose != r.purpose {
+		_, err = r.client.Revoke(ctx, r.lease)
+		return false, err
+	}
+	r.noteRenewal(sent, reply.TTL)
+	return true, r.saveLease(reply.GetClusterId())
+}
+
+// saveLease brings the file up to date.
+func (r *Registration) saveLease(cluster uint64) error {
+	if cluster == r.filedIn {
+		return nil
+	}
+	if err := r.file.write(cluster, r.lease, r.purpose); err != nil {
+		return err
+	}
+	r.filedIn = cluster
+	return nil
 }
 
 func (r *Registration) keepAlive() {
+	var refusedSince time.Time
 	for failures := 1; ; failures++ {
 		before := r.HeldUntil()
 		err := r.renewOnOneStream()
-		for errors.Is(err, errUnanswered) { // as in an outage, which is no reason to give up
-			err = r.renewOnOneStream()
-		}
-		if r.HeldUntil().After(before) {
-			failures = 1
-		}
-		if failures >= mostMishaps && time.Now().After(r.HeldUntil()) {
-			r.end(fmt.Errorf("%w, since it could not be renewed: %w", ErrLeaseLost, rpctypes.Error(err)))
-		}
 		if r.life.Err() != nil {
 			return
 		}
-		// The stream outlasts failures by itself. So this is a refusal, which an operator may yet mend.
+		if errors.Is(err, errUnanswered) { // as in an outage, which is no reason to give up
+			failures, refusedSince = 0, time.Time{}
+			continue
+		}
+		// The stream outlasts failures by itself. So this is the store's refusal, which an operator may yet mend.
+		if refusedSince.IsZero() || r.HeldUntil().After(before) {
+			failures, refusedSince = 1, time.Now()
+		}
+		if time.Since(refusedSince) >= r.ttl {
+			r.end(fmt.Errorf("%w, since it could not be renewed: %w", ErrLeaseLost, rpctypes.Error(err)))
+			return
+		}
 		r.client.conn.pool.config.Logger.Warn("swapline: a lease could not be renewed", "error", err)
 		wait.Sleep(r.life, rules.BackOff(failures, rules.FirstRetry, rules.LongestRetry))
 	}
@@ -214,138 +240,41 @@ func (r *Registration) renewOnOneStream() error {
 			return err
 		}
 		if reply.TTL <= 0 {
-			return r.noteLoss(rpctypes.ErrLeaseNotFound)
+			return r.lose()
 		}
-		if err := r.confirmClaim(ctx, reply.Header.GetClusterId()); err != nil {
-			return r.noteLoss(err)
+		if err := r.takeRenewal(ctx, sent, reply); err != nil {
+			return err
 		}
-		r.noteRenewal(sent, reply.TTL)
 	}
 	return ctx.Err()
 }
 
-// confirmClaim reads the keys if the cluster has been replaced. A backup can have the lease from before its claim.
-func (r *Registration) confirmClaim(ctx context.Context, cluster uint64) error {
-	if last := r.claimedIn.Load(); last == 0 || last == cluster {
+// takeRenewal moves HeldUntil, and looks whether the keys are still on the lease.
+func (r *Registration) takeRenewal(ctx context.Context, sent time.Time, reply *pb.LeaseKeepAliveResponse) error {
+	cluster, claimedIn := reply.Header.GetClusterId(), r.claimedIn.Load()
+	if claimedIn == 0 || claimedIn == cluster {
+		r.noteRenewal(sent, reply.TTL)
+	}
+	if claimedIn == 0 {
 		return nil
 	}
-	found, err := r.client.Txn(ctx).Then(r.gets...).Commit()
-	if err != nil {
+	brief, cancel := context.WithTimeout(ctx, r.ttl/4) // which must not hold up the next renewal
+	defer cancel()
+	held, err := r.holdsKeys(brief)
+	switch {
+	case err == nil && !held:
+		return r.lose()
+	case err != nil && claimedIn == cluster:
+		return nil // the next renewal looks again
+	case err != nil && brief.Err() != nil:
+		return errUnanswered
+	case err != nil: // a backup can have the lease from before its claim, so there the renewal counts only with the keys
 		return err
-	}
-	for _, response := range found.Responses {
-		if kvs := response.GetResponseRange().Kvs; len(kvs) == 0 || kvs[0].Lease != int64(r.lease) {
-			return rpctypes.ErrLeaseNotFound
-		}
 	}
 	r.claimedIn.Store(cluster)
+	r.noteRenewal(sent, reply.TTL)
+	if err := r.saveLease(cluster); err != nil {
+		r.client.conn.pool.config.Logger.Warn("swapline: a lease's file is out of date", "error", err)
+	}
 	return nil
-}
-
-// claim writes the keys once no other lease has any.
-func (r *Registration) claim(ctx context.Context, keys map[string]string) error {
-	var gets, puts []clientv3.Op
-	names := slices.Sorted(maps.Keys(keys))
-	for _, key := range names {
-		gets = append(gets, clientv3.OpGet(key))
-		puts = append(puts, clientv3.OpPut(key, keys[key], clientv3.WithLease(r.lease)))
-	}
-	for {
-		found, err := r.client.Txn(ctx).Then(gets...).Commit()
-		if err != nil {
-			return err
-		}
-		unchanged, taken := r.examine(names, found)
-		if taken != "" {
-			if err := r.awaitChange(ctx, taken, found.Header.Revision); err != nil {
-				return err
-			}
-			continue
-		}
-		claimed, err := r.client.Txn(ctx).If(unchanged...).Then(puts...).Commit()
-		if err != nil {
-			return r.noteLoss(err)
-		}
-		if claimed.Succeeded {
-			r.token, r.gets = claimed.Header.Revision, gets
-			r.claimedIn.Store(claimed.Header.ClusterId)
-			return nil
-		}
-	}
-}
-
-// examine returns comparisons that hold while the keys are as they were found, or else a key that another lease has.
-func (r *Registration) examine(keys []string, found *clientv3.TxnResponse) (unchanged []clientv3.Cmp, taken string) {
-	for i, key := range keys {
-		var modified int64
-		for _, kv := range found.Responses[i].GetResponseRange().Kvs {
-			if kv.Lease != 0 && kv.Lease != int64(r.lease) {
-				return nil, key
-			}
-			modified = kv.ModRevision
-		}
-		unchanged = append(unchanged, clientv3.Compare(clientv3.ModRevision(key), "=", modified))
-	}
-	return unchanged, ""
-}
-
-func (r *Registration) awaitChange(ctx context.Context, key string, after int64) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	select {
-	case change := <-r.client.Watch(ctx, key, clientv3.WithRev(after+1)):
-		if change.CompactRevision != 0 {
-			return nil
-		}
-		return errors.Join(change.Err(), ctx.Err())
-	case <-r.Done():
-		return r.Err()
-	}
-}
-
-// A leaseFile is locked while its lease is renewed, since two programs with one
-// lease would both take the keys for theirs.
-// The zero value stands for no file.
-type leaseFile struct{ *fileutil.LockedFile }
-
-const leaseFileFormat = "cluster %016x lease %016x purpose %08x\n"
-
-func openLeaseFile(path string) (leaseFile, error) {
-	if path == "" {
-		return leaseFile{}, nil
-	}
-	file, err := fileutil.TryLockFile(path, os.O_RDWR|os.O_CREATE, fileutil.PrivateFileMode)
-	if err != nil {
-		return leaseFile{}, fmt.Errorf("swapline: open %s: %w", path, err)
-	}
-	return leaseFile{file}, nil
-}
-
-// read gives no lease for a file that is empty or torn. The keys then come free within a TTL.
-func (f leaseFile) read() (cluster uint64, lease clientv3.LeaseID, purpose uint32) {
-	if f.LockedFile == nil {
-		return 0, 0, 0
-	}
-	_, err := fmt.Fscanf(io.LimitReader(f, 100), "cluster %x lease %x purpose %x\n", &cluster, &lease, &purpose)
-	if err != nil {
-		return 0, 0, 0
-	}
-	return cluster, lease, purpose
-}
-
-func (f leaseFile) write(cluster uint64, lease clientv3.LeaseID, purpose uint32) error {
-	if f.LockedFile == nil {
-		return nil
-	}
-	if _, err := f.WriteAt(fmt.Appendf(nil, leaseFileFormat, cluster, int64(lease), purpose), 0); err != nil {
-		return err
-	}
-	return f.Sync()
-}
-
-func (f leaseFile) close() {
-	if f.LockedFile != nil {
-		unlock(f.File)
-		_ = f.Close() // all that it holds is synced
-	}
 }

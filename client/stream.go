@@ -41,15 +41,6 @@ func (s *stream) Context() context.Context     { return s.ctx }
 func (s *stream) Header() (metadata.MD, error) { return nil, nil }
 func (s *stream) Trailer() metadata.MD         { return nil }
 
-// open starts the stream on one link.
-func (s *stream) open(ctx context.Context, l *link) (grpc.ClientStream, error) {
-	t, err := s.conn.login.tokenFor(ctx, l, true)
-	if err != nil {
-		return nil, err
-	}
-	return l.conn.NewStream(t.attach(ctx), s.desc, s.method, s.options...)
-}
-
 // A protocol is the state of one kind of stream. Its methods are called under one lock, and must not block.
 type protocol interface {
 	newReply() proto.Message
@@ -58,13 +49,15 @@ type protocol interface {
 	// resume returns what brings a new replica to where the last one was.
 	resume(to *link) []proto.Message
 	// answer takes a replica's reply. An error ends the stream for the caller.
-	answer(reply proto.Message) (deliver []proto.Message, send proto.Message, _ error)
+	answer(reply proto.Message) (deliver, send []proto.Message, _ error)
 	// tick returns what to send now and then, if anything.
 	tick() proto.Message
 	// unanswered counts the requests that a replica owes an answer to.
 	unanswered() int
 	// idle reports whether no reply can come before another request.
 	idle() bool
+	// resuming reports whether the caller has yet to learn what this replica makes of its earlier requests.
+	resuming() bool
 }
 
 type movingStream struct {
@@ -85,8 +78,11 @@ type movingStream struct {
 
 // A leg is the part of a stream that one link carries.
 type leg struct {
-	link   *link
-	end    context.CancelFunc
+	link *link
+	end  context.CancelFunc
+	// token is nil if the client does not log in. reused says that no newer one could be had.
+	token  *token
+	reused bool
 	outbox []proto.Message
 	// owed is set while the link counts this stream among those that are due an answer.
 	owed bool
@@ -142,14 +138,16 @@ func (m *movingStream) full() bool {
 }
 
 // queue follows each change of the protocol's state. send may be nil. With no leg, the next one's resume stands for it.
-func (m *movingStream) queue(send proto.Message) {
+func (m *movingStream) queue(send ...proto.Message) {
 	g := m.leg
 	if g == nil {
 		return
 	}
-	if send != nil {
-		g.outbox = append(g.outbox, send)
-		m.asked.Raise()
+	for _, request := range send {
+		if request != nil {
+			g.outbox = append(g.outbox, request)
+			m.asked.Raise()
+		}
 	}
 	g.setOwed(m.protocol.unanswered() > 0)
 	if m.closed && m.protocol.idle() {
@@ -172,7 +170,7 @@ func (m *movingStream) CloseSend() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.closed = true
-	m.queue(nil)
+	m.queue()
 	m.asked.Raise()
 	return nil
 }
@@ -218,8 +216,11 @@ func (m *movingStream) run(ctx context.Context) error {
 			return final.error
 		case m.finished():
 			return io.EOF
-		case is(err, clientwire.ErrTokenEnded) && !m.conn.login.needed(): // only the caller can bring another
-			return err
+		case is(err, clientwire.ErrTokenEnded) && !m.conn.login.needed() && !m.resuming():
+			return err // only the caller can bring another
+		case m.conn.login.awaitsIssuer(err), g.reused && g.token.refusedBy(err):
+			m.conn.pause(ctx, l, err, failures)
+			continue
 		case !rules.Transient(err) || search.hopeless(ctx, err):
 			return err
 		}
@@ -254,6 +255,12 @@ func (m *movingStream) finished() bool {
 	return m.closed && m.protocol.idle()
 }
 
+func (m *movingStream) resuming() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.protocol.resuming()
+}
+
 // awaitWork keeps a stream with nothing to ask for off the replicas.
 func (m *movingStream) awaitWork(ctx context.Context) error {
 	for {
@@ -284,9 +291,18 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 	defer end()
 	defer context.AfterFunc(g.link.left, end)()
 
+	var err error
+	if g.token, g.reused, err = m.conn.login.freshToken(ctx, g.link); err != nil {
+		return err
+	}
+	ctx = g.token.attach(ctx)
+	if m.method == pb.Watch_Watch_FullMethodName {
+		g.link.vetProgress(ctx)
+	}
+
 	m.mu.Lock()
 	g.end, g.outbox, m.leg = end, m.protocol.resume(g.link), g
-	m.queue(nil)
+	m.queue()
 	m.mu.Unlock()
 	defer func() {
 		m.mu.Lock()
@@ -295,7 +311,7 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 		m.leg = nil
 	}()
 
-	upstream, err := m.open(ctx, g.link)
+	upstream, err := g.link.conn.NewStream(ctx, m.desc, m.method, m.options...)
 	if err != nil {
 		return err
 	}
@@ -306,6 +322,9 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 			return status.Error(codes.Unavailable, "swapline: the replica has closed the stream")
 		} else if err != nil {
 			return err
+		}
+		if refusal := refusalIn(reply); g.reused && is(refusal, tokenRefusals...) {
+			return refusal
 		}
 		g.noteReply(reply)
 		// The caller gets what the protocol has counted as delivered, even if the leg ends meanwhile.
@@ -337,7 +356,7 @@ func (g *leg) noteReply(reply proto.Message) {
 func (m *movingStream) take(ctx context.Context, reply proto.Message) error {
 	m.mu.Lock()
 	deliver, send, err := m.protocol.answer(reply)
-	m.queue(send)
+	m.queue(send...)
 	m.mu.Unlock()
 	m.answered.Raise()
 	if len(deliver) > 0 && isEncoded(reply) {

@@ -31,11 +31,15 @@ type watches struct {
 	reopens bool
 	// trustsHeaders is set while the replica is one whose headers are never ahead of its events.
 	trustsHeaders bool
+	// doubtsProgress is set while the replica's notifications for a whole stream may be.
+	doubtsProgress bool
 
 	byOwnID, byCallersID map[int64]*watcher
 	lastOwnID, nextID    int64
 	// creating are those that this replica has yet to confirm, in order.
 	creating []*watcher
+	// refusal is this replica's, of a watcher that an earlier one had taken.
+	refusal error
 	// wantsProgress is set once the caller has asked for any, and awaitsProgress until it has had some.
 	wantsProgress, awaitsProgress bool
 }
@@ -52,6 +56,10 @@ type watcher struct {
 	shown int64
 
 	created, cancelled, duplicate bool
+	// stranded is set once its cluster has been replaced. It is then asked for from now, only to learn the revision.
+	stranded bool
+	// early is set while its replica has it from before reached.
+	early bool
 	// fragments are held until the last has come, since another replica may cut them differently.
 	fragments []proto.Message
 }
@@ -68,6 +76,10 @@ func (s stream) watch() *movingStream {
 func (*watches) newReply() proto.Message { return new(pb.WatchResponse) }
 func (s *watches) unanswered() int       { return len(s.creating) }
 func (s *watches) idle() bool            { return len(s.byOwnID) == 0 }
+
+func (s *watches) resuming() bool {
+	return slices.ContainsFunc(s.creating, func(w *watcher) bool { return w.created })
+}
 
 // tick asks for progress. Otherwise a quiet watcher would go on from a revision that was compacted long ago.
 func (s *watches) tick() proto.Message {
@@ -126,11 +138,38 @@ func (s *watches) add(create *pb.WatchCreateRequest) *watcher {
 	default:
 		s.byCallersID[w.id] = w
 	}
+	s.enlist(w)
+	return w
+}
+
+// enlist gives a watcher a new own ID, and awaits its confirmation.
+func (s *watches) enlist(w *watcher) {
 	s.lastOwnID++
 	w.request.WatchId = s.lastOwnID
 	s.byOwnID[s.lastOwnID] = w
 	s.creating = append(s.creating, w)
-	return w
+}
+
+// recreate returns the requests that give this replica a watcher anew. What it sends for the old one is ignored.
+func (s *watches) recreate(w *watcher) []proto.Message {
+	requests := []proto.Message{w.cancelRequest()}
+	delete(s.byOwnID, w.request.WatchId)
+	w.request = proto.CloneOf(w.request) // the first may be on its way out
+	s.enlist(w)
+	return append(requests, w.resumeRequests()...)
+}
+
+func (w *watcher) resumeRequests() []proto.Message {
+	create := proto.CloneOf(w.request)
+	if w.stranded {
+		create.StartRevision = 0
+	} else if w.reached > 0 {
+		create.StartRevision = max(create.StartRevision, w.reached+1)
+	}
+	if w.cancelled {
+		return []proto.Message{createRequest(create), w.cancelRequest()}
+	}
+	return []proto.Message{createRequest(create)}
 }
 
 func (s *watches) remove(w *watcher) {
@@ -141,19 +180,13 @@ func (s *watches) remove(w *watcher) {
 }
 
 func (s *watches) resume(to *link) (requests []proto.Message) {
-	s.creating, s.trustsHeaders = nil, to.ofSwapline
+	s.creating, s.refusal = nil, nil
+	s.trustsHeaders, s.doubtsProgress = to.ofSwapline, to.progressInDoubt.Load()
 	for _, id := range slices.Sorted(maps.Keys(s.byOwnID)) {
 		w := s.byOwnID[id]
 		w.fragments = nil
-		create := proto.CloneOf(w.request)
-		if w.reached > 0 {
-			create.StartRevision = max(create.StartRevision, w.reached+1)
-		}
 		s.creating = append(s.creating, w)
-		requests = append(requests, createRequest(create))
-		if w.cancelled {
-			requests = append(requests, w.cancelRequest())
-		}
+		requests = append(requests, w.resumeRequests()...)
 	}
 	if s.awaitsProgress {
 		requests = append(requests, progressRequest())
@@ -161,18 +194,26 @@ func (s *watches) resume(to *link) (requests []proto.Message) {
 	return requests
 }
 
-func (s *watches) answer(message proto.Message) (deliver []proto.Message, send proto.Message, _ error) {
+func (s *watches) answer(message proto.Message) (deliver, send []proto.Message, _ error) {
 	reply := message.(*pb.WatchResponse)
 	w := s.byOwnID[reply.WatchId]
 	switch {
 	case reply.Created && len(s.creating) > 0:
-		return s.confirm(w, reply)
+		deliver, send = s.confirm(w, reply)
+		if s.refusal == nil || s.resuming() { // first the caller must hear of each watcher that is stranded
+			return deliver, send, nil
+		}
+		return deliver, nil, s.refusal
 	case reply.WatchId == allWatchers:
 		return s.progress(reply), nil, nil
 	case w == nil:
 		return nil, nil, nil
 	}
 	reply.WatchId = w.id
+	if w.early && reply.CompactRevision > 0 && reply.CompactRevision <= w.reached+1 { // it needs none of what is gone
+		w.early = false
+		return nil, s.recreate(w), nil
+	}
 	if reply.Canceled {
 		s.remove(w)
 		return []proto.Message{reply}, nil, nil
@@ -197,7 +238,7 @@ func (s *watches) decodeIfNeeded(w *watcher, reply *pb.WatchResponse) error {
 }
 
 // confirm takes the answer to a create. w is nil if that is a refusal, which names no watcher.
-func (s *watches) confirm(w *watcher, reply *pb.WatchResponse) (deliver []proto.Message, send proto.Message, _ error) {
+func (s *watches) confirm(w *watcher, reply *pb.WatchResponse) (deliver, send []proto.Message) {
 	place := max(slices.Index(s.creating, w), 0)
 	w = s.creating[place]
 	copy(s.creating[1:], s.creating[:place])
@@ -206,46 +247,65 @@ func (s *watches) confirm(w *watcher, reply *pb.WatchResponse) (deliver []proto.
 		reply.WatchId = w.id
 	}
 	switch {
-	case reply.Canceled && w.created:
-		return nil, nil, s.lostPermission(reply.CancelReason)
+	case w.stranded: // the revision of a watch from now is never below the last compaction
+		s.remove(w)
+		end := &pb.WatchResponse{
+			Header: reply.Header, WatchId: w.id, Canceled: true, CompactRevision: max(reply.Header.GetRevision(), 1),
+		}
+		return []proto.Message{end}, []proto.Message{w.cancelRequest()}
+	case w.created && reply.Header.GetClusterId() != w.cluster:
+		w.stranded = true // after a restore, the same revisions may have other events
+		return nil, s.recreate(w)
+	case w.created:
+		if reply.Canceled {
+			s.refusal = s.endFor(refusalIn(reply))
+		}
+		return nil, nil // the caller has been told by an earlier replica
 	case reply.Canceled:
 		s.remove(w)
 		if w.duplicate {
 			reply.CancelReason = duplicateID
 		}
-	case !w.created:
-		w.created, w.cluster = true, reply.Header.GetClusterId()
-		if w.request.StartRevision == 0 {
-			if w.present.isAfter(reply.Header) { // this replica is behind the last
-				reply.Header.Revision = w.present.revision
-			}
-			w.reached = reply.Header.GetRevision()
-		}
-	case reply.Header.GetClusterId() != w.cluster: // after a restore, the same revisions may have other events
-		s.remove(w)
-		reply.Created, reply.Canceled, reply.CompactRevision = false, true, max(reply.Header.GetRevision(), 1)
-		return []proto.Message{reply}, w.cancelRequest(), nil
-	default:
-		return nil, nil, nil // the caller has been told by an earlier replica
+		return []proto.Message{reply}, nil
 	}
-	return []proto.Message{reply}, nil, nil
+	w.created, w.cluster = true, reply.Header.GetClusterId()
+	if w.request.StartRevision != 0 {
+		return []proto.Message{reply}, nil
+	}
+	w.reached = reply.Header.GetRevision()
+	if w.present.isAfter(reply.Header) { // this replica is behind the last, and begins too early
+		w.reached, reply.Header.Revision, w.early = w.present.revision, w.present.revision, true
+	}
+	return []proto.Message{reply}, nil
 }
 
-// lostPermission ends the stream as a replica would. The Go client then logs in again, and asks for itself.
-func (s *watches) lostPermission(reason string) error {
+// refusalIn returns nil unless a reply refuses a watcher. A replica gives only the text of its error.
+func refusalIn(message proto.Message) error {
+	reply, _ := message.(*pb.WatchResponse)
+	if !reply.GetCreated() || !reply.GetCanceled() {
+		return nil
+	}
+	reason := reply.CancelReason
 	if _, description, isStatus := strings.Cut(reason, " desc = "); isStatus {
 		reason = description
 	}
-	if s.reopens {
-		return status.Error(codes.Unavailable, "swapline: a watch was refused after a move: "+reason)
-	}
 	return status.Error(codes.PermissionDenied, reason)
+}
+
+// endFor returns the error that ends the stream, since clients pass over the cancellation of one watcher in silence.
+// A lost right ends it as at a replica. After any other refusal, such as for a cap, a new stream may fare better.
+// The Go client logs in again, and asks for itself.
+func (s *watches) endFor(refusal error) error {
+	if !s.reopens && (is(refusal, rpctypes.ErrGRPCPermissionDenied) || is(refusal, tokenRefusals...)) {
+		return refusal
+	}
+	return status.Error(codes.Unavailable, "swapline: a watch was refused after a move: "+messageOf(refusal))
 }
 
 // progress takes a notification for the whole stream, unless it is untrue of some watcher that the caller knows.
 func (s *watches) progress(reply *pb.WatchResponse) []proto.Message {
 	revision := reply.Header.GetRevision()
-	if slices.ContainsFunc(s.creating, func(w *watcher) bool { return w.created }) {
+	if s.doubtsProgress || s.resuming() {
 		return nil
 	}
 	for _, w := range s.byOwnID {

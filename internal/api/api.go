@@ -40,6 +40,7 @@ import (
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/api/gateway"
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/refusal"
@@ -99,7 +100,7 @@ func Serve(ctx context.Context, opts Options) error {
 	front, err := rpc.NewServer(rpc.Options{
 		HTTP: pages, Check: s.check, Observer: s.observer.ended, MaxRequest: s.limits.RequestBytes + messageSlack,
 		Refusal: rpctypes.ErrGRPCRequestTooManyRequests, NotTaken: writepath.ErrGivenBack, Memory: s.replica.Memory(), SpillDir: opts.SpillDir,
-		LongTokens: opts.Outsiders.JWTs != nil, Retire: s.streams.retire,
+		LongTokens: opts.Outsiders.JWTs != nil, Retire: s.streams.retire, ErrorTrailers: clientwire.MarkRefusal,
 		Burst: s.gather, Throttle: s.replica.Throttle(), Logger: opts.Logger, Metrics: opts.Metrics,
 	})
 	if err != nil {

@@ -64,10 +64,11 @@ func drawReplicas(cards []census.Card, zone string, cluster uint64) (drawn []cli
 	return drawn
 }
 
-// nameCluster adds the [clientwire.ClusterHeader] to a call's reply.
+// nameCluster adds the [clientwire.ClusterHeader] and the [clientwire.MarksHeader] to a call's reply.
 func (s *server) nameCluster(ctx context.Context) error {
 	cluster, _, _ := s.replica.Self().Identity()
-	return rpc.StreamOf(ctx).SetHeader(metadata.Pairs(clientwire.ClusterHeader, strconv.FormatUint(cluster, 10)))
+	headers := metadata.MD{clientwire.ClusterHeader: {strconv.FormatUint(cluster, 10)}, clientwire.MarksHeader: {"1"}}
+	return rpc.StreamOf(ctx).SetHeader(headers)
 }
 
 // withID is for an inline handler. It makes a command of a simple write that may end in an ID, or returns nil.

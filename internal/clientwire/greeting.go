@@ -19,6 +19,9 @@ const (
 // ClusterHeader is on the reply to gRPC's health check, which needs no login. It has the cluster's ID in decimal.
 const ClusterHeader = "swapline-cluster"
 
+// DisownsCertificate is the header of a JSON gateway. A replica that gets it takes no user from the certificate.
+const DisownsCertificate = "grpcgateway-accept"
+
 // A Greeting is the request of [Greet].
 type Greeting struct {
 	// Discover asks for replicas, with those of Zone first.

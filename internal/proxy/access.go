@@ -6,30 +6,28 @@ package proxy
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
-	"io/fs"
-	"net"
-	"os"
-	"strings"
-	"sync/atomic"
-	"syscall"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/client"
+	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/wait"
 )
 
-// authTrust is how long the proxy believes that authentication is on, before it asks again.
-const authTrust = time.Second
-
-// disownsCertificate is the header of a JSON gateway. A replica that gets it takes no user from the certificate.
-const disownsCertificate = "grpcgateway-accept"
+const (
+	// lookEvery is how often the open streams of guests look whether authentication is still on.
+	lookEvery = time.Second
+	// mostTokens are remembered. Forgetting one costs its next call a round trip.
+	mostTokens = 4096
+)
 
 var passedHeaders = [...]string{
 	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
@@ -42,123 +40,103 @@ var errAuthOff = status.Error(codes.PermissionDenied,
 type door struct {
 	conn  *client.Conn
 	lends bool
-	// authSeen is when the cluster was last asked and had authentication on.
-	authSeen atomic.Pointer[time.Time]
+
+	// looking is held by the stream that asks on behalf of all, and authOff is what it was told at looked.
+	looking sync.Mutex
+	looked  time.Time
+	authOff bool
+
+	mu sync.Mutex
+	// genuine has the hashes of tokens that a replica took while authentication was on.
+	genuine map[[sha256.Size]byte]struct{}
 }
 
-// admit returns the context with which a call goes on, or why it may not.
-func (d *door) admit(ctx context.Context, method string, incoming headers) (context.Context, error) {
+// isGuest reports whether a caller must be kept from the certificate.
+func (d *door) isGuest(ctx context.Context) bool { return d.lends && !isOwner(ctx) }
+
+// outgoing returns the context with which a call goes on.
+func (d *door) outgoing(ctx context.Context, incoming headers) context.Context {
 	outgoing := metadata.MD{}
 	for _, name := range passedHeaders {
 		if value := incoming.Metadata(name); value != "" {
 			outgoing[name] = []string{value}
 		}
 	}
-	if !d.lends || isOwner(ctx) {
-		return metadata.NewOutgoingContext(ctx, outgoing), nil
+	if d.isGuest(ctx) {
+		outgoing[clientwire.DisownsCertificate] = []string{"application/grpc"}
 	}
-	outgoing[disownsCertificate] = []string{"application/grpc"}
-	ctx = metadata.NewOutgoingContext(ctx, outgoing)
-	switch {
-	case method == pb.Auth_Authenticate_FullMethodName:
-		return ctx, nil
-	case cmp.Or(incoming.Metadata(rpctypes.TokenFieldNameGRPC), incoming.Metadata(rpctypes.TokenFieldNameSwagger)) == "":
-		return nil, rpctypes.ErrGRPCUserEmpty
-	}
-	return ctx, d.requireAuth(ctx)
+	return metadata.NewOutgoingContext(ctx, outgoing)
 }
 
-// requireAuth is needed because a cluster with authentication off accepts any token.
-// The certificate is then all that guards it.
-func (d *door) requireAuth(ctx context.Context) error {
-	if seen := d.authSeen.Load(); seen != nil && time.Since(*seen) < authTrust {
+// admit returns why a request may not go on now, or nil. ctx is from [door.outgoing].
+//
+// A cluster with authentication off accepts any token, and the certificate is then all that guards it. So that is asked
+// for each request. It could still be turned off just afterwards, so a token must also have been seen to be genuine.
+func (d *door) admit(ctx context.Context, method string) error {
+	if !d.isGuest(ctx) || method == pb.Auth_Authenticate_FullMethodName {
 		return nil
 	}
-	asked := time.Now()
-	reply, err := pb.NewAuthClient(d.conn).AuthStatus(ctx, new(pb.AuthStatusRequest))
-	if err != nil {
+	sent, _ := metadata.FromOutgoingContext(ctx)
+	token := cmp.Or(headers(sent).Metadata(rpctypes.TokenFieldNameGRPC), headers(sent).Metadata(rpctypes.TokenFieldNameSwagger))
+	if token == "" {
+		return rpctypes.ErrGRPCUserEmpty
+	}
+	hash := sha256.Sum256([]byte(token))
+	if d.knows(hash) {
+		return d.requireAuth(ctx)
+	}
+	if _, err := pb.NewMaintenanceClient(d.conn).Status(ctx, new(pb.StatusRequest)); err != nil { // it is for any user
 		return err
 	}
-	if !reply.Enabled {
-		return errAuthOff
+	if err := d.requireAuth(ctx); err != nil {
+		return err
 	}
-	d.authSeen.Store(&asked)
+	d.remember(hash)
 	return nil
 }
 
-// ownerAddress is the remote address of a connection that an ownerListener has accepted.
-type ownerAddress struct{ net.Addr }
-
-func isOwner(ctx context.Context) bool {
-	caller, ok := peer.FromContext(ctx)
-	if ok {
-		_, ok = caller.Addr.(ownerAddress)
-	}
-	return ok
+func (d *door) knows(token [sha256.Size]byte) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, known := d.genuine[token]
+	return known
 }
 
-// ListenUnix listens on a socket that only this process's user, and root, may use.
-func ListenUnix(path string) (net.Listener, error) {
-	removeIfDead(path)
-	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
-	if err != nil {
-		return nil, err
+func (d *door) remember(token [sha256.Size]byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.genuine == nil || len(d.genuine) >= mostTokens {
+		d.genuine = map[[sha256.Size]byte]struct{}{}
 	}
-	if !strings.HasPrefix(path, "@") { // an abstract socket has no file
-		if err := os.Chmod(path, 0o600); err != nil {
-			return nil, errors.Join(err, listener.Close())
+	d.genuine[token] = struct{}{}
+}
+
+func (d *door) requireAuth(ctx context.Context) error {
+	reply, err := pb.NewAuthClient(d.conn).AuthStatus(ctx, new(pb.AuthStatusRequest))
+	if err == nil && !reply.Enabled {
+		return errAuthOff
+	}
+	return err
+}
+
+// watchOver ends a guest's stream once authentication is off.
+func (d *door) watchOver(ctx context.Context, end context.CancelCauseFunc) {
+	for wait.Sleep(ctx, lookEvery) {
+		if d.seenOff(ctx) {
+			end(errAuthOff)
 		}
 	}
-	return ownerListener{listener, uint32(os.Geteuid())}, nil
 }
 
-// removeIfDead deletes a socket that an earlier run has left.
-func removeIfDead(path string) {
-	if info, err := os.Lstat(path); err != nil || info.Mode().Type() != fs.ModeSocket {
-		return
+// seenOff asks once for all the streams that want to know within a while.
+func (d *door) seenOff(ctx context.Context) bool {
+	d.looking.Lock()
+	defer d.looking.Unlock()
+	if time.Since(d.looked) > lookEvery/2 {
+		ctx, cancel := context.WithTimeout(ctx, lookEvery)
+		defer cancel()
+		d.authOff = errors.Is(d.requireAuth(ctx), errAuthOff)
+		d.looked = time.Now()
 	}
-	conn, err := net.Dial("unix", path)
-	if err == nil {
-		_ = conn.Close()
-	} else if errors.Is(err, syscall.ECONNREFUSED) {
-		_ = os.Remove(path) // listening says so if it is still there
-	}
+	return d.authOff
 }
-
-// An ownerListener asks the kernel who each caller is. The file's mode alone leaves a moment after its creation.
-type ownerListener struct {
-	*net.UnixListener
-	owner uint32
-}
-
-func (l ownerListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.AcceptUnix()
-		if err != nil {
-			return nil, err
-		}
-		if user, err := userOf(conn); err == nil && (user == l.owner || user == 0) {
-			return ownerConn{conn}, nil
-		}
-		_ = conn.Close()
-	}
-}
-
-func userOf(conn *net.UnixConn) (user uint32, _ error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var caller *syscall.Ucred
-	controlErr := raw.Control(func(fd uintptr) {
-		caller, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
-	})
-	if err := cmp.Or(controlErr, err); err != nil {
-		return 0, err
-	}
-	return caller.Uid, nil
-}
-
-type ownerConn struct{ net.Conn }
-
-func (c ownerConn) RemoteAddr() net.Addr { return ownerAddress{c.Conn.RemoteAddr()} }

@@ -5,6 +5,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -100,9 +101,9 @@ func (p proxy) handle(_ any, caller grpc.ServerStream) error {
 	}
 	incoming, _ := metadata.FromIncomingContext(caller.Context())
 	profile := clients.Of(headers(incoming))
-	ctx, err := p.door.admit(caller.Context(), method, headers(incoming))
+	ctx := p.door.outgoing(caller.Context(), headers(incoming))
+	var err error
 	switch {
-	case err != nil:
 	case method == pb.Watch_Watch_FullMethodName || method == pb.Lease_LeaseKeepAlive_FullMethodName:
 		err = p.relay(ctx, caller, method, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, profile)
 	case isDownload(method):
@@ -164,6 +165,9 @@ func (p proxy) call(ctx context.Context, caller grpc.ServerStream, method string
 	if err := caller.RecvMsg(request); err != nil {
 		return err
 	}
+	if err := p.door.admit(ctx, method); err != nil { // not before, since a caller can hold its request back
+		return err
+	}
 	if err := p.conn.Invoke(ctx, method, request, reply); err != nil {
 		return err
 	}
@@ -173,15 +177,23 @@ func (p proxy) call(ctx context.Context, caller grpc.ServerStream, method string
 func (p proxy) relay(
 	ctx context.Context, caller grpc.ServerStream, method string, desc *grpc.StreamDesc, profile clients.Profile,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	if desc.ClientStreams {
+		if err := p.door.admit(ctx, method); err != nil {
+			return err
+		}
+	}
+	if p.door.isGuest(ctx) {
+		go p.door.watchOver(ctx, end)
+	}
 	upstream, err := p.conn.NewStream(ctx, desc, method, grpc.ForceCodecV2(newBacklogCodec()))
 	if err != nil {
 		return err
 	}
 	if desc.ClientStreams {
-		go passRequests(caller, upstream, method, cancel)
-	} else if err := passRequest(caller, upstream, method); err != nil {
+		go p.passRequests(ctx, caller, upstream, method, end)
+	} else if err := p.passRequest(ctx, caller, upstream, method); err != nil {
 		return err
 	}
 	for {
@@ -189,7 +201,7 @@ func (p proxy) relay(
 		if err := upstream.RecvMsg(reply); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return err
+			return cmp.Or(statusCause(ctx), err)
 		}
 		if err := caller.SendMsg(reply); err != nil {
 			return err
@@ -200,22 +212,50 @@ func (p proxy) relay(
 	}
 }
 
-func passRequest(caller grpc.ServerStream, upstream grpc.ClientStream, method string) error {
+// statusCause returns the status with which the proxy has ended a stream, or nil.
+func statusCause(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	if _, isStatus := status.FromError(cause); !isStatus {
+		return nil
+	}
+	return cause
+}
+
+func (p proxy) passRequest(ctx context.Context, caller grpc.ServerStream, upstream grpc.ClientStream, method string) error {
 	request := newRequest(method)
 	if err := caller.RecvMsg(request); err != nil {
 		return err
+	}
+	if asksForKeys(request) {
+		if err := p.door.admit(ctx, method); err != nil {
+			return err
+		}
 	}
 	_ = upstream.SendMsg(request) // its RecvMsg says why it has ended
 	return nil
 }
 
-func passRequests(caller grpc.ServerStream, upstream grpc.ClientStream, method string, abort context.CancelFunc) {
+// asksForKeys is false for the requests of a stream that only carry on what it has begun.
+// A round trip for each would hold a stream to a few hundred leases.
+func asksForKeys(request proto.Message) bool {
+	switch request := request.(type) {
+	case *pb.LeaseKeepAliveRequest:
+		return false
+	case *pb.WatchRequest:
+		return request.GetCreateRequest() != nil
+	}
+	return true
+}
+
+func (p proxy) passRequests(
+	ctx context.Context, caller grpc.ServerStream, upstream grpc.ClientStream, method string, end context.CancelCauseFunc,
+) {
 	for {
-		if err := passRequest(caller, upstream, method); errors.Is(err, io.EOF) {
+		if err := p.passRequest(ctx, caller, upstream, method); errors.Is(err, io.EOF) {
 			_ = upstream.CloseSend() // which never fails
 			return
 		} else if err != nil {
-			abort()
+			end(err)
 			return
 		}
 	}

@@ -263,13 +263,13 @@ func (p *pipe) writeEnd() {
 	case !p.admitted && p.outcome == c.server.refusal.status && !p.headersSent:
 		c.writeHeaders(p.id, c.server.refusal.block, http2.FlagHeadersEndStream)
 	case !p.headersSent && p.header == nil:
-		c.writeHeaders(p.id, encodeFields(grpcResponse, statusFields(p.outcome), metadataFields(p.trailer)), http2.FlagHeadersEndStream)
+		c.writeHeaders(p.id, encodeFields(grpcResponse, c.server.endFields(p.outcome), metadataFields(p.trailer)), http2.FlagHeadersEndStream)
 	case p.outcome == nil && p.trailer == nil:
 		p.writeResponseHeaders()
 		c.writeHeaders(p.id, okTrailers, http2.FlagHeadersEndStream)
 	default:
 		p.writeResponseHeaders()
-		c.writeHeaders(p.id, encodeFields(statusFields(p.outcome), metadataFields(p.trailer)), http2.FlagHeadersEndStream)
+		c.writeHeaders(p.id, encodeFields(c.server.endFields(p.outcome), metadataFields(p.trailer)), http2.FlagHeadersEndStream)
 	}
 	if !p.inputEnded {
 		c.writeReset(p.id, http2.ErrCodeNo)

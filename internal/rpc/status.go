@@ -62,9 +62,17 @@ type encodedStatus struct {
 	block  []byte
 }
 
-func newEncodedStatus(err error) encodedStatus {
+func (s *Server) encodeStatus(err error) encodedStatus {
 	st := statusOf(err)
-	return encodedStatus{st, encodeFields(grpcResponse, statusFields(st))}
+	return encodedStatus{st, encodeFields(grpcResponse, s.endFields(st))}
+}
+
+// endFields are the trailers of a call with that outcome, besides its handler's own.
+func (s *Server) endFields(st *status.Status) []hpack.HeaderField {
+	if st == nil || s.opts.ErrorTrailers == nil {
+		return statusFields(st)
+	}
+	return append(statusFields(st), metadataFields(s.opts.ErrorTrailers(st))...)
 }
 
 func statusFields(st *status.Status) []hpack.HeaderField {

@@ -64,6 +64,8 @@ const (
 	AnchorLife = 30 * time.Second
 	// NoAnchorLife is how soon a cluster that takes no IDs is asked again.
 	NoAnchorLife = time.Second
+	// TokenPatience is how long a stream that has a good token waits for a newer one, and TokenLimit ends the asking.
+	TokenPatience, TokenLimit = 200 * time.Millisecond, 30 * time.Second
 	// progressEvery is the shortest time between a watch stream's own requests for progress.
 	progressEvery = time.Second
 )

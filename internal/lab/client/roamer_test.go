@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -198,6 +199,7 @@ func (s *stage) noteHealthCheck(
 ) (any, error) {
 	if info.FullMethod == grpc_health_v1.Health_Check_FullMethodName {
 		s.note("a health check")
+		_ = grpc.SetHeader(ctx, metadata.Pairs(clientwire.ClusterHeader, "1")) // as a replica does
 	}
 	return handle(ctx, request)
 }

@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/swapline/swapline/client"
+	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// Promises: client-5.
+func TestAWriteIsNotCalledRefusedOverTheSizeOfItsReply(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1})
+	c := f.client(client.Config{})
+	for name, conn := range map[string]*grpc.ClientConn{"own": c.ActiveConnection(), "etcd's": f.operator.ActiveConnection()} {
+		f.put("k", strings.Repeat("v", 2000))
+		deletion := &pb.DeleteRangeRequest{Key: []byte("k"), PrevKv: true}
+		if _, err := pb.NewKVClient(conn).DeleteRange(f.ctx, deletion, grpc.MaxCallRecvMsgSize(1000)); !client.OutcomeUnknown(err) {
+			t.Errorf("through the %s client, a deletion that was applied got %v", name, err)
+		}
+	}
+	if _, err := c.Put(f.ctx, "k", strings.Repeat("v", 3<<20)); err == nil || client.OutcomeUnknown(err) {
+		t.Errorf("a write that was too large to send got %v", err)
+	}
+	if _, err := c.Put(f.ctx, "k", strings.Repeat("v", 1600<<10)); !errors.Is(err, rpctypes.ErrRequestTooLarge) {
+		t.Errorf("a write that was too large for the replica got %v", err)
+	}
+}
+
+// Promises: client-5.
+func TestOnlyTheMarkRulesOutAWriteAtAReplicaThatSendsIt(t *testing.T) {
+	for _, marks := range []bool{true, false} {
+		perform(t, []string{"a:1"}, func(p *play) {
+			if marks {
+				p.health.Set(clientwire.MarksHeader, "1")
+			}
+			p.answers(pb.KV_Put_FullMethodName, func(*actor, context.Context) error {
+				return status.Error(codes.PermissionDenied, "a proxy has lost the reply")
+			})
+			if _, err := p.connect().Put(p.Context(), "k", "v"); client.OutcomeUnknown(err) != marks {
+				p.Errorf("with marks %v, the write got %v", marks, err)
+			}
+		})
+	}
+}
+
+// The cluster takes no IDs. The first try is still greeting its replica when the hedge sends the only copy.
+//
+// Promises: client-5.
+func TestTheFirstTrysRefusalSaysNothingOfTheHedge(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.IdleProbe = time.Second
+		p.parts[clientwire.GreetPath] = func(a *actor, call grpc.ServerStream) error {
+			if a.address == "a:1" {
+				time.Sleep(600 * time.Millisecond)
+				return rpctypes.ErrGRPCNoLeader
+			}
+			return call.SendMsg(wrapperspb.Bytes([]byte("{}")))
+		}
+		p.answers(pb.KV_Put_FullMethodName, func(*actor, context.Context) error {
+			time.Sleep(300 * time.Millisecond)
+			return rpctypes.ErrGRPCTimeout
+		})
+		if _, err := p.connect().Put(clientv3.WithRequireLeader(p.Context()), "k", "v"); !client.OutcomeUnknown(err) {
+			p.Errorf("a write that may have been applied got %v", err)
+		}
+	})
+}
