@@ -71,6 +71,9 @@ func (c *snapshotStatusCommand) describeArchive(ctx context.Context) error {
 		}
 		fmt.Printf("restorable  %v to %v, in era %d\n", span.From, span.To, span.Era)
 	}
+	for _, doubt := range s.Doubts {
+		fmt.Printf("unclear     %v, as the archiver's clock was set back: restore those by revision\n", doubt)
+	}
 	if !s.Complete.IsZero() {
 		fmt.Printf("complete    up to %s, which is %v ago\n", s.Complete.Format(time.RFC3339), time.Since(s.Complete).Round(time.Second))
 	}

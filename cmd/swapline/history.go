@@ -157,7 +157,7 @@ func (c *historyCommand) revisionAt(ctx context.Context, at time.Time) (int64, e
 	if at.IsZero() {
 		return 0, nil
 	}
-	found, err := ask(ctx, c.rootClient, admin.RevisionAt, admin.Moment{Time: at})
+	found, err := findRevision(ctx, c.rootClient, admin.Moment{Time: at})
 	if err != nil {
 		return 0, fmt.Errorf("cannot find the revision at %s: %w", at.Format(time.RFC3339), err)
 	}

@@ -48,13 +48,35 @@ func parseWhen(text string) (int64, admin.Moment, error) {
 	return 0, admin.Moment{}, fmt.Errorf("%q is not a duration such as 10m, a time such as 2027-01-06T15:04:05Z, or a revision", text)
 }
 
+// clockSlack is how far a replica's clock may be from this machine's. A time is only met to a second anyway.
+const clockSlack = time.Second
+
+// findRevision refuses a time that the replica would read by a clock which disagrees with this machine's.
+func findRevision(ctx context.Context, c rootClient, moment admin.Moment) (admin.RevisionSample, error) {
+	asked := time.Now()
+	found, err := ask(ctx, c, admin.RevisionAt, moment)
+	if err != nil || moment.Time.IsZero() {
+		return found, err
+	}
+	return found, requireSameClock(found.Clock, asked, time.Now())
+}
+
+// requireSameClock takes a replica's reading, which is zero if it gave none, and this machine's from before and after.
+func requireSameClock(theirs, before, after time.Time) error {
+	if apart := max(before.Sub(theirs), theirs.Sub(after)); apart > clockSlack && !theirs.IsZero() {
+		return fmt.Errorf("the replica's clock and this machine's are %v apart: correct them, or give a revision",
+			apart.Round(time.Second))
+	}
+	return nil
+}
+
 // revisionAt returns the revision that a flag's text stands for.
 func (c *revertCommand) revisionAt(ctx context.Context, text string) (int64, error) {
 	revision, moment, err := parseWhen(text)
 	if err != nil || revision != 0 {
 		return revision, err
 	}
-	found, err := ask(ctx, c.rootClient, admin.RevisionAt, moment)
+	found, err := findRevision(ctx, c.rootClient, moment)
 	if err == nil {
 		fmt.Printf("At %s the store had revision %d.\n", found.Time.Local().Format(time.RFC3339), found.Revision)
 	}

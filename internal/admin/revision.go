@@ -15,4 +15,6 @@ type Moment struct {
 type RevisionSample struct {
 	Time     time.Time `json:"time"`
 	Revision int64     `json:"revision"`
+	// Clock is what the replica's wall clock read meanwhile. Release 6 does not say.
+	Clock time.Time `json:"clock,omitzero"`
 }

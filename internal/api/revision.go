@@ -19,6 +19,7 @@ func (s adminService) revisionAt(ctx context.Context, moment admin.Moment) (foun
 	if when.After(time.Now()) {
 		return found, status.Error(codes.OutOfRange, "swapline: that time is still to come")
 	}
+	found.Clock = time.Now()
 	found.Time, found.Revision, err = s.replica.Times.RevisionAt(ctx, when)
 	return found, err
 }

@@ -24,6 +24,7 @@ func FromArchive(
 	ctx context.Context, from archive.Source, scratch string, filter Filter, out Output, progress *archive.Progress,
 ) (archive.Walked, error) {
 	walk := archive.Walk{Source: from, Scratch: scratch, Early: filter.early, Late: filter.late, Progress: progress}
+	walk.Times = slices.DeleteFunc([]time.Time{filter.Since.Time, filter.Until.Time}, time.Time.IsZero)
 	walk.Follow = func(ctx context.Context, leg *archive.Leg) error {
 		return follow(ctx, leg, filter, out)
 	}

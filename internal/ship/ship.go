@@ -79,6 +79,7 @@ type Shipper struct {
 
 	// The rest belongs to Run.
 	copy     *archive.Copy
+	ages     archive.Ages
 	reviewed time.Time
 	head     []byte // as the bucket has it
 	// arrived is nil unless a base is on its way. It then gets the base's name, or "" after a failure.
@@ -212,7 +213,7 @@ func (s *Shipper) review(ctx context.Context) error {
 	if s.Retention == 0 || s.pruning.Load() {
 		return nil
 	}
-	expired, err := s.copy.Expired(ctx, s.From, time.Now().Add(-s.Retention))
+	expired, err := s.copy.Expired(ctx, s.From, s.Retention, &s.ages)
 	if err != nil || len(expired) == 0 {
 		return err
 	}

@@ -23,20 +23,32 @@ const (
 // A Timeline knows which revision the store had at what time, to about a second. Revisions carry no
 // time, so each member notes what it sees, and members share their notes. The zero Timeline is empty.
 type Timeline struct {
-	mu     sync.Mutex
+	mu sync.Mutex
+	// origin is the first time that it was given. Points count from there on the monotonic clock, or a member
+	// whose wall clock was set would give the others wrong ages.
+	origin time.Time
 	points []point // neither field ever falls
 	added  int
 }
 
-// A point says that the store had reached a revision by a time, in Unix milliseconds.
+// A point says that the store had reached a revision by a time, in milliseconds since the origin.
 type point struct{ at, revision int64 }
+
+func (t *Timeline) millis(now time.Time) int64 {
+	t.origin = cmp.Or(t.origin, now)
+	return now.Sub(t.origin).Milliseconds()
+}
+
+func (t *Timeline) timeOf(p point) time.Time {
+	return t.origin.Add(time.Duration(p.at) * time.Millisecond)
+}
 
 // Note adds a point. floor is the oldest revision that can still be read.
 func (t *Timeline) Note(now time.Time, revision, floor int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p := point{now.UnixMilli(), revision}
-	for len(t.points) > 0 && t.points[len(t.points)-1].at >= p.at { // a clock has been set back
+	p := point{t.millis(now), revision}
+	for len(t.points) > 0 && t.points[len(t.points)-1].at >= p.at { // a merged point is only as exact as its round trip
 		t.points = t.points[:len(t.points)-1]
 	}
 	t.points = appendPoint(t.points, p)
@@ -75,7 +87,7 @@ func (t *Timeline) Encode(now time.Time) (encoded []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range t.points {
-		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(now.UnixMilli()-p.at)), uint64(p.revision))
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(t.millis(now)-p.at)), uint64(p.revision))
 	}
 	return encoded
 }
@@ -86,7 +98,7 @@ func (t *Timeline) Merge(now time.Time, encoded []byte) {
 	defer t.mu.Unlock()
 	all := t.points
 	for ; len(encoded) >= pointBytes; encoded = encoded[pointBytes:] {
-		all = append(all, point{now.UnixMilli() - int64(binary.BigEndian.Uint64(encoded)), int64(binary.BigEndian.Uint64(encoded[8:]))})
+		all = append(all, point{t.millis(now) - int64(binary.BigEndian.Uint64(encoded)), int64(binary.BigEndian.Uint64(encoded[8:]))})
 	}
 	slices.SortFunc(all, func(a, b point) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.revision, b.revision)) })
 	t.points = nil
@@ -100,8 +112,8 @@ func (t *Timeline) Merge(now time.Time, encoded []byte) {
 func (t *Timeline) At(when time.Time) (seen time.Time, revision int64, _ error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	text := func(p point) string { return time.UnixMilli(p.at).UTC().Format(time.RFC3339) }
-	next := sort.Search(len(t.points), func(i int) bool { return time.UnixMilli(t.points[i].at).After(when) })
+	text := func(p point) string { return t.timeOf(p).UTC().Format(time.RFC3339) }
+	next := sort.Search(len(t.points), func(i int) bool { return t.timeOf(t.points[i]).After(when) })
 	switch {
 	case len(t.points) == 0:
 		return seen, 0, status.Error(codes.FailedPrecondition, "swapline: no member has noted the time of any revision yet")
@@ -111,7 +123,7 @@ func (t *Timeline) At(when time.Time) (seen time.Time, revision int64, _ error) 
 			text(t.points[0]), t.points[0].revision)
 	}
 	before := t.points[next-1]
-	seen = time.UnixMilli(before.at)
+	seen = t.timeOf(before)
 	if next < len(t.points) && t.points[next].revision == before.revision {
 		return when, before.revision, nil
 	}

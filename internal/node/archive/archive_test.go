@@ -178,7 +178,7 @@ func TestPruningKeepsAllThatTheCutoffNeeds(t *testing.T) {
 		at(kindChanges, 5, 30, 40), at(kindBase, 6, 0, 40),
 	}
 	for cutoff, expired := range map[int64]int{0: 0, 3: 0, 4: 2, 5: 2, 100: 5} {
-		if got := files.expired(time.Unix(cutoff, 0)); !slices.Equal(got, files[:expired]) {
+		if got := expiredAt(files, cutoff); !slices.Equal(got, files[:expired]) {
 			t.Errorf("at %d, %v have expired, want the first %d", cutoff, got, expired)
 		}
 	}
@@ -205,10 +205,10 @@ func TestALaterClusterIsTheNewestWhateverTheClockSaid(t *testing.T) {
 	if nearest, _ := files.cover(files.newest()); nearest[0].cluster != 2 {
 		t.Errorf("the last point before the gap is %v", nearest)
 	}
-	if got := files.expired(time.Unix(5, 0)); !slices.Equal(got, files[:3]) {
+	if got := expiredAt(files, 5); !slices.Equal(got, files[:3]) {
 		t.Errorf("%v have expired, want the old cluster's", got)
 	}
-	if got := files.expired(time.Unix(4, 0)); len(got) > 0 {
+	if got := expiredAt(files, 4); len(got) > 0 {
 		t.Errorf("%v have expired too soon", got)
 	}
 	write(kindBase, 7, 3, 3, 0, 2)  // it goes back again
@@ -320,7 +320,7 @@ func requireOfferOfALateRole(t *testing.T, delay time.Duration) {
 func TestAHeadVouchesOnlyForItsOwnEra(t *testing.T) {
 	dir, files := fixture(t)
 	newest := files[0]
-	newest.era, newest.end.Time = newest.era-1, now()
+	newest.era, newest.end.Time = newest.era-1, time.Now()
 	must(t, head{newest, time.Now()}.write(dir))
 	if got, err := restore(t, dir, ""); err == nil || !strings.Contains(err.Error(), "another era") {
 		t.Errorf("got %q and %v", got, err)

@@ -51,7 +51,9 @@ type Options struct {
 	Committed func() (uint64, error)
 	// Recall passes take some of the entries that follow a history, from another replica's log, until it returns false.
 	// It fails as [follow.Follower.Recall] does.
-	Recall  func(ctx context.Context, after epoch.History, take func([]*raftpb.Entry) bool) error
+	Recall func(ctx context.Context, after epoch.History, take func([]*raftpb.Entry) bool) error
+	// Wall reads the wall clock, if it is set.
+	Wall    func() time.Time
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -70,7 +72,9 @@ type Archiver struct {
 
 	// saved is the last index in a closed file.
 	saved atomic.Uint64
-	// recorded is a time, in Unix milliseconds, by which every acknowledged write is in a closed file. Zero is unknown.
+	// opened is a moment before the start. Lags count from it, so that no setting of the clock hides one.
+	opened time.Time
+	// recorded is a time, in nanoseconds since then, by which every acknowledged write is in a closed file. Zero is unknown.
 	recorded atomic.Int64
 	// stranded is the same for the changes that are known to have a base, or notStranded if all have one.
 	stranded atomic.Int64
@@ -84,7 +88,10 @@ type Archiver struct {
 
 // Open fails only for a directory that can never do. Run keeps trying one whose disk fails. The caller must Close the result.
 func Open(o Options) (*Archiver, error) {
-	a := &Archiver{Options: o, restarted: wait.NewSignal(), tried: make(chan struct{})}
+	a := &Archiver{Options: o, restarted: wait.NewSignal(), tried: make(chan struct{}), opened: time.Now().Add(-time.Second)}
+	if a.Wall == nil {
+		a.Wall = time.Now
+	}
 	a.doubted.Store(o.Store.Dir.Doubted().Exists())
 	if err := a.tryDir(); errors.Is(err, vfs.ErrLocked) {
 		return nil, fmt.Errorf("another replica is using %s: give each its own directory", o.Dir)
@@ -173,7 +180,7 @@ func (a *Archiver) Lag() float64 {
 	if upTo == 0 {
 		return math.Inf(1)
 	}
-	return max(time.Since(time.UnixMilli(upTo)).Seconds(), 0)
+	return time.Since(a.opened.Add(time.Duration(upTo))).Seconds()
 }
 
 // strand notes that what is recorded from now on may have no base.
@@ -217,4 +224,4 @@ func (a *Archiver) unlock() error {
 }
 
 // now is as precise as a name.
-func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
+func (a *Archiver) now() time.Time { return a.Wall().UTC().Truncate(time.Millisecond) }

@@ -30,6 +30,9 @@ type baseKeeper struct {
 	*Archiver
 	// counted is set once recordedBytes includes the files from before the start.
 	counted bool
+	// based is when it took its last base, or zero.
+	based time.Time
+	ages  Ages
 }
 
 func (k *baseKeeper) run(ctx context.Context) {
@@ -66,7 +69,11 @@ func (k *baseKeeper) review(ctx context.Context) error {
 	}
 	era := k.era.Load()
 	files = files.without(func(f file) bool { return f.owner != k.owner || f.era != era })
-	newest, whole := files.cover(files.newest())
+	var newest chain
+	if bases := files.bases(); len(bases) > 0 {
+		newest = files.chainFrom(bases[len(bases)-1], never)
+	}
+	whole := newest != nil && files.newest().reachedBy(newest)
 	if !whole {
 		k.strand()
 	}
@@ -90,8 +97,11 @@ func (k *baseKeeper) stale(newest chain) bool {
 		}
 	}
 	_, inUse := k.Store.Backend.Size()
-	base := newest[0].end
-	return k.recordedBytes.Load() >= max(inUse, leastChangesBytes) || time.Since(base.Time) >= k.Retention/basesPerRetention
+	age := time.Since(k.based)
+	if k.based.IsZero() {
+		age = k.now().Sub(newest[0].end.Time).Abs()
+	}
+	return k.recordedBytes.Load() >= max(inUse, leastChangesBytes) || age >= k.Retention/basesPerRetention
 }
 
 func (k *baseKeeper) writeBase(ctx context.Context, era uint64) error {
@@ -108,8 +118,8 @@ func (k *baseKeeper) writeBase(ctx context.Context, era uint64) error {
 		return err
 	}
 	defer checkpoint.Release()
-	mark := checkpoint.Mark()
-	base := file{kind: kindBase, cluster: k.Store.Identity().Cluster, owner: k.owner, era: era, end: Point{now(), mark.Index, mark.Revision}}
+	mark, taken := checkpoint.Mark(), time.Now()
+	base := file{kind: kindBase, cluster: k.Store.Identity().Cluster, owner: k.owner, era: era, end: Point{k.now(), mark.Index, mark.Revision}}
 	d, err := k.newDraft(kindBase)
 	if err != nil {
 		return err
@@ -128,9 +138,9 @@ func (k *baseKeeper) writeBase(ctx context.Context, era uint64) error {
 		return err
 	}
 	k.doubted.Store(false)
-	k.counted = true
+	k.counted, k.based = true, taken
 	k.recordedBytes.Add(-covered)
-	k.Logger.Info("wrote a base to the archive", "file", base.name(), "bytes", d.size, "took", time.Since(base.end.Time))
+	k.Logger.Info("wrote a base to the archive", "file", base.name(), "bytes", d.size, "took", time.Since(taken))
 	return nil
 }
 
@@ -169,8 +179,9 @@ func (w untilDone) Write(p []byte) (int, error) {
 
 // prune needs no sync: a file that comes back is deleted again.
 func (k *baseKeeper) prune(files catalog) error {
-	own := files.without(func(f file) bool { return f.owner != k.owner })
-	for _, f := range own.expired(time.Now().Add(-k.Retention)) {
+	live, _ := files.last(func(f file) bool { return f.owner == k.owner })
+	live.owner = k.owner
+	for _, f := range k.ages.expired(files, horizon{k.Retention, k.now(), live}, func(file) bool { return true }) {
 		if err := removeRegular(filepath.Join(k.Dir, f.name())); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@
 //  3. An archiver deletes only regular files whose names carry its directory's random ID.
 //  4. Nothing that fails here stops or slows the replica. It only makes the archive late.
 //  5. An era is one history with no entry missing. A restore keeps to one era, and compares histories at each file.
+//  6. The wall clock dates files, but deletes none. A time that it has shown twice, or stepped over on the way, is refused.
 package archive
 
 import (
@@ -28,7 +29,8 @@ const (
 	kindBase    kind = "db"
 	kindChanges kind = "changes"
 
-	nameTime = "20060102T150405.000Z"
+	nameTime  = "20060102T150405.000Z"
+	pointTime = "2006-01-02T15:04:05.000Z"
 )
 
 var namePattern = regexp.MustCompile(`^(\d{8}T\d{6}\.\d{3}Z)-([0-9a-f]{16})-(\d+)-(\d+)-r(\d+)-([0-9a-f]{16})-e(\d+)\.(db|changes)$`)
@@ -41,7 +43,7 @@ type Point struct {
 }
 
 func (p Point) String() string {
-	return fmt.Sprintf("revision %d (%s)", p.Revision, p.Time.UTC().Format("2006-01-02T15:04:05.000Z"))
+	return fmt.Sprintf("revision %d (%s)", p.Revision, p.Time.UTC().Format(pointTime))
 }
 
 // A file is what a name in the archive says.
@@ -61,6 +63,8 @@ func (f file) name() string {
 }
 
 type eraID struct{ cluster, owner, era uint64 }
+
+func (e eraID) String() string { return fmt.Sprintf("era %d of cluster %x", e.era, e.cluster) }
 
 func (f file) eraID() eraID { return eraID{f.cluster, f.owner, f.era} }
 
@@ -140,21 +144,38 @@ func (c catalog) without(unwanted func(file) bool) catalog {
 	return slices.DeleteFunc(slices.Clone(c), unwanted)
 }
 
+// bases returns them with those of each era in the order of their indexes, whatever their dates.
+func (c catalog) bases() catalog {
+	bases := c.without(func(f file) bool { return f.kind != kindBase })
+	queues := map[eraID]catalog{}
+	for _, f := range slices.SortedFunc(slices.Values(bases), byProgress) {
+		queues[f.eraID()] = append(queues[f.eraID()], f)
+	}
+	for i, f := range bases {
+		bases[i], queues[f.eraID()] = queues[f.eraID()][0], queues[f.eraID()][1:]
+	}
+	return bases
+}
+
 // A chain is a base, and files of changes that follow it with no entry missing.
 type chain []file
 
-// chainFrom follows a base until it has enough, or can go no further.
+// chainFrom follows a base until it has enough, or can go no further. Where the clock was set back,
+// the next file is listed earlier, so it goes through the list until that adds nothing.
 func (c catalog) chainFrom(base file, enough func(chain) bool) chain {
 	links := chain{base}
-	for _, f := range c {
-		if end := links.last().end; f.kind != kindChanges || !f.sameEra(base) || f.after > end.Index ||
-			f.end.Index < end.Index || f.end.Index == end.Index && !f.end.Time.After(end.Time) {
-			continue
+	for known := 0; known < len(links); {
+		known = len(links)
+		for _, f := range c {
+			if end := links.last().end; f.kind != kindChanges || !f.sameEra(base) || f.after > end.Index ||
+				f.end.Index < end.Index || f.end.Index == end.Index && !f.end.Time.After(end.Time) {
+				continue
+			}
+			if enough(links) {
+				return links
+			}
+			links = append(links, f)
 		}
-		if enough(links) {
-			break
-		}
-		links = append(links, f)
 	}
 	return links
 }
@@ -166,20 +187,6 @@ func (c chain) last() file { return c[len(c)-1] }
 func (c chain) end() Point {
 	end := c.last().end
 	end.Revision = max(end.Revision, c[0].end.Revision)
-	if end.Time.Before(c[0].end.Time) {
-		end.Time = c[0].end.Time
-	}
+	end.Time = later(end.Time, c[0].end.Time)
 	return end
-}
-
-// expired returns the files that no restore to the cutoff or later needs.
-func (c catalog) expired(cutoff time.Time) catalog {
-	anchor, ok := c.last(func(f file) bool { return f.kind == kindBase && !f.end.Time.After(cutoff) })
-	if !ok {
-		return nil
-	}
-	return c.without(func(f file) bool {
-		later := anchor.predates(f) || !f.predates(anchor) && !f.end.Time.Before(anchor.end.Time)
-		return later || f.sameEra(anchor) && f.end.Index > anchor.end.Index
-	})
 }

@@ -82,9 +82,10 @@ func (c *Copy) Complete(b Backlog) time.Time {
 	return b.head.complete
 }
 
-// Expired returns the files that no restore from the copy to the cutoff or later needs, oldest first. It spares those
+// Expired returns the files that no restore from the copy within the retention needs, oldest first. It spares those
 // of another directory's ID, and those that the directory still has, which would only be copied again.
-func (c *Copy) Expired(ctx context.Context, dir Dir, cutoff time.Time) (expired []string, _ error) {
+// Each call must get the same ages.
+func (c *Copy) Expired(ctx context.Context, dir Dir, retention time.Duration, ages *Ages) (expired []string, _ error) {
 	h, err := readHead(ctx, dir)
 	if err != nil {
 		return nil, err
@@ -94,9 +95,15 @@ func (c *Copy) Expired(ctx context.Context, dir Dir, cutoff time.Time) (expired 
 		return nil, err
 	}
 	slices.Sort(local)
-	own := catalogOf(slices.Collect(maps.Keys(c.has))).without(func(f file) bool { return f.owner != h.newest.owner })
-	for _, f := range own.expired(cutoff) {
-		if _, kept := slices.BinarySearch(local, f.name()); !kept {
+	isLocal := func(name string) bool {
+		_, found := slices.BinarySearch(local, name)
+		return found
+	}
+	// A base grows old while it waits to be copied, but only one that has arrived can take the place of earlier files.
+	both := catalogOf(append(slices.DeleteFunc(slices.Collect(maps.Keys(c.has)), isLocal), local...))
+	arrived := func(base file) bool { return c.has[base.name()] }
+	for _, f := range ages.expired(both, horizon{retention, time.Now(), h.newest}, arrived) {
+		if !isLocal(f.name()) {
 			expired = append(expired, f.name())
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -91,7 +92,9 @@ func absolute(dir string) string {
 
 func (h head) current() bool { return time.Since(h.complete).Abs() <= currentFor }
 
-// supersedes reports whether the archiver went on in another era after a chain. One whose disk was reverted counts its eras again.
+// supersedes reports whether the archiver went on elsewhere after a chain. One whose disk was reverted counts its eras
+// again, and its indexes too if the voters' were.
 func (h head) supersedes(c chain) bool {
-	return !h.newest.sameEra(c[0]) && h.newest.owner == c[0].owner && h.newest.end.Time.After(c.end().Time)
+	elsewhere := !h.newest.sameEra(c[0]) || h.newest.end.Index < c.end().Index && !slices.Contains(c, h.newest)
+	return elsewhere && h.newest.owner == c[0].owner && h.newest.end.Time.After(c.end().Time)
 }

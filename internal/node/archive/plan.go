@@ -77,21 +77,26 @@ func (t Target) reachedBy(c chain) bool {
 }
 
 func (c catalog) newest() (t Target) {
-	for _, f := range c {
-		if !f.sameEra(t.last) {
-			t.last = f
-			t.last.end = Point{}
-		}
-		if t.last.end.Index = max(t.last.end.Index, f.end.Index); f.kind == kindChanges {
-			t.last.end.Time = f.end.Time
-		}
+	if len(c) == 0 {
+		return t
 	}
-	return t
+	return c.endOf(c[len(c)-1])
+}
+
+// endOf returns the target at which a file's era ends.
+func (c catalog) endOf(member file) Target {
+	era := c.without(func(f file) bool { return !f.sameEra(member) })
+	last := slices.MaxFunc(era, byProgress)
+	if last.kind == kindBase {
+		last.end.Time = time.Time{}
+	}
+	return Target{last: last}
 }
 
 // cover returns the chain with the newest base that reaches the target. If
 // none does, it returns the one that comes nearest from before, if there is any.
 // A base at the target's own revision may have been taken long after that was made, so it comes last.
+// So does one whose changes are dated after the target's time: their points say more than its one date.
 func (c catalog) cover(t Target) (nearest chain, reaches bool) {
 	var late chain
 	for _, base := range slices.Backward(c) {
@@ -102,7 +107,9 @@ func (c catalog) cover(t Target) (nearest chain, reaches bool) {
 			continue
 		}
 		links := c.chainFrom(base, t.reachedBy)
-		if t.reachedBy(links) {
+		if t.reachedBy(links) && !t.time.IsZero() && c.arrivedAfter(base, t.time) {
+			late = links
+		} else if t.reachedBy(links) {
 			return links, true
 		}
 		if nearest == nil || !base.predates(nearest[0]) && links.end().Time.After(nearest.end().Time) {
@@ -209,14 +216,19 @@ func (r *reading) damage() (reports []string) {
 	return reports
 }
 
-// newest counts the file that the head names, whether or not it is there.
+// newest counts the file that the head names, whether or not it is there. If it is, its era may be the newest
+// in spite of a higher one: a directory that was rolled back counts its eras again, and a copy still has the old ones.
 func (r *reading) newest() Target {
-	files := r.files
-	if r.headless == nil {
-		files = append(slices.Clone(files), r.head.newest)
-		files.sort()
+	if r.headless != nil {
+		return r.files.newest()
 	}
-	return files.newest()
+	files := append(slices.Clone(r.files), r.head.newest)
+	files.sort()
+	highest := files.newest()
+	if slices.Contains(r.files, r.head.newest) && r.head.supersedes(chain{highest.last}) {
+		return files.endOf(r.head.newest)
+	}
+	return highest
 }
 
 // requireClear refuses a target that could mean another point than the chain's.
@@ -229,12 +241,14 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 	} else if t == (Target{}) && !vfs.Locked(string(dir)) { // a snapshot of the volume has all but the lock
 		return r.offer("no replica is archiving to it, so it may be a snapshot that lacks later files", links)
 	}
-	// Two replicas that archive one cluster have the same revisions, unless their files show otherwise.
-	others := r.files.without(func(f file) bool {
-		return f.sameEra(links[0]) || f.owner != links[0].owner && f.cluster == links[0].cluster
-	})
-	if other, reaches := others.cover(t); reaches && t.revision != 0 {
-		return fmt.Errorf("eras %d and %d each have a %v: give a time, or a directory with only one era's files, such as *-e%[2]d.*", other[0].era, links[0].era, t)
+	if other, reaches := r.files.rivalsOf(links[0]).cover(t); reaches && t.revision != 0 {
+		return fmt.Errorf("%v and %v each have a %v: give a time, or a directory with only one era's files, such as *-e%d.*",
+			other[0].eraID(), links[0].eraID(), t, links[0].era)
+	}
+	if !t.time.IsZero() {
+		if err := r.files.requireOneState(t.time, links); err != nil {
+			return err
+		}
 	}
 	if t.passedBy(links) {
 		return fmt.Errorf("it has %v only in a base that was taken afterwards, which may have later changes to users, roles, quotas and leases: pass --until %v for that base",
@@ -243,12 +257,19 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 	return r.requireOneHistory(ctx, t, links.last())
 }
 
+// rivalsOf returns the files of the eras that may have another history than a base.
+// Two replicas that archive one cluster have the same, unless their files show otherwise.
+func (c catalog) rivalsOf(base file) catalog {
+	return c.without(func(f file) bool { return f.sameEra(base) || f.owner != base.owner && f.cluster == base.cluster })
+}
+
 // offer names a chain's end by its time, or by its file if the time would mean another point: entries can
 // arrive after the last time at which the replica was known to be current. It adds the revision, which may be far older than the last entry.
 func (r *reading) offer(problem string, nearest chain) error {
 	end := nearest.end()
 	whole, byRevision := Target{time: end.Time}, Target{revision: end.Revision}
-	if links, reaches := r.intact().cover(whole); !reaches || links.last() != nearest.last() || r.outlines[links.last()].outrunsName {
+	if links, reaches := r.intact().cover(whole); !reaches || links.last() != nearest.last() ||
+		r.outlines[links.last()].outrunsName || r.files.requireOneState(end.Time, links) != nil {
 		whole = Target{through: nearest.last()}
 	}
 	advice := fmt.Sprint("pass --until ", whole)
@@ -271,7 +292,7 @@ func (r *reading) plan(ctx context.Context, t Target) (chain, error) {
 		case intact && reaches && t.last.kind != "" && r.headless != nil:
 			return nil, r.offer(r.headless.Error(), links)
 		case intact && reaches && t.last.kind != "" && r.head.supersedes(links):
-			return nil, fmt.Errorf("%s names %s, which is of another era than the highest: give that file's time, or a directory with only its era's files", headName, r.head.newest.name())
+			return nil, fmt.Errorf("%s names %s, which is of another era or history than the highest: give that file's time, or a directory with only its era's files", headName, r.head.newest.name())
 		case intact && reaches:
 			return links, nil
 		case intact:
@@ -285,7 +306,7 @@ func (r *reading) refusal(t Target, nearest chain) error {
 	why := "it has a gap, or lacks a file"
 	if damage := r.damage(); len(damage) > 0 {
 		why = strings.Join(damage[:min(len(damage), mostNamed)], "; ")
-	} else if t.last.kind != "" && t != r.files.newest() {
+	} else if t.last.kind != "" && !slices.Contains(r.files, r.head.newest) && r.headless == nil {
 		why = "it lacks its newest files, up to " + r.head.newest.name()
 	} else if t.last.kind == "" && t.compare(r.files[len(r.files)-1].end) < 0 {
 		why = "it ends before that"

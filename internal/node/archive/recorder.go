@@ -43,6 +43,8 @@ type recorder struct {
 	// confirmed is the last time by which the cluster has shown that every acknowledged write is recorded, and noted is the last point's.
 	confirmed, noted time.Time
 	head             head
+	// complete is the head's time, as [Archiver.recorded] has it.
+	complete time.Duration
 	// announced is the file that the head on disk names.
 	announced file
 }
@@ -81,7 +83,8 @@ func (r *recorder) resume() error {
 		return err
 	}
 	r.open, _ = files.last(func(f file) bool { return f.owner == r.owner })
-	last, ok := files.last(func(f file) bool { return f.kind == kindChanges && f.sameEra(r.open) })
+	_, lasts := files.ends()
+	last, ok := lasts[r.open.eraID()]
 	if !ok || last.cluster != r.Store.Identity().Cluster {
 		return r.beginEra()
 	}
@@ -115,7 +118,7 @@ func (r *recorder) present() (Point, epoch.History, error) {
 	view := r.Store.Backend.Pin()
 	defer view.Release()
 	history, err := state.Epochs(view)
-	return Point{Index: view.Mark().Index, Revision: view.Mark().Revision, Time: now()}, history.Recent(), err
+	return Point{Index: view.Mark().Index, Revision: view.Mark().Revision, Time: r.now()}, history.Recent(), err
 }
 
 // requireOneHistory fails unless the replica has all that is recorded. It has caught up once,
@@ -144,7 +147,7 @@ func (r *recorder) recordFile(ctx context.Context) error {
 			return err
 		}
 	}
-	asked := now()
+	asked, sinceOpened := r.now(), time.Since(r.opened)
 	committed, unconfirmed := r.Committed()
 	if unconfirmed == nil {
 		applying, cancel := context.WithTimeout(ctx, closeInterval)
@@ -162,14 +165,17 @@ func (r *recorder) recordFile(ctx context.Context) error {
 	if unconfirmed == nil {
 		r.confirmed = asked
 	}
-	outdated := time.Since(r.closed) >= idleInterval || r.noted.After(r.open.end.Time)
+	if setBack(r.noted, r.now()) {
+		r.noted = time.Time{}
+	}
+	outdated := time.Since(r.closed) >= idleInterval || r.noted.After(r.open.end.Time) || setBack(r.open.end.Time, r.now())
 	if r.open.end.Index > r.open.after || r.closed.IsZero() || unconfirmed == nil && outdated {
 		if err := r.closeFile(); err != nil {
 			return err
 		}
 	}
 	if unconfirmed == nil {
-		r.head.complete = asked
+		r.head.complete, r.complete = asked, sinceOpened
 	}
 	return r.announce()
 }
@@ -182,7 +188,7 @@ func (r *recorder) announce() error {
 		}
 	}
 	r.announced = r.head.newest
-	r.recorded.Store(max(r.head.complete.UnixMilli(), 0))
+	r.recorded.Store(int64(r.complete))
 	return nil
 }
 
@@ -289,11 +295,18 @@ func (r *recorder) reach() time.Time {
 	return r.confirmed
 }
 
-func (r *recorder) closeFile() error {
-	// Names sort in the order of writing, even if the clock goes back.
-	if r.open.end.Time = r.open.end.Time.Add(time.Millisecond); r.reach().After(r.open.end.Time) {
-		r.open.end.Time = r.reach()
+// date returns the time for the open file's name. Names rise with each file, unless the clock has been set back.
+// They follow it then, so that a reader sees the step, and a clock that was once ahead leaves no lasting mark.
+func (r *recorder) date() time.Time {
+	last, reach := r.open.end.Time, r.reach()
+	if setBack(last, r.now()) && setBack(last, reach) && !reach.IsZero() {
+		return reach
 	}
+	return later(last.Add(time.Millisecond), reach)
+}
+
+func (r *recorder) closeFile() error {
+	r.open.end.Time = r.date()
 	r.pending = appendName(r.pending, r.open)
 	if err := r.flush(); err != nil {
 		return err

@@ -93,6 +93,9 @@ func (p *replay) indexAt(ctx context.Context, t Target) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
+		if err := content.requireSoundTime(f, t.time); err != nil {
+			return 0, err
+		}
 		for _, s := range slices.Backward(content.stretches) {
 			if s.noted && t.compare(s.point) <= 0 {
 				return max(s.point.Index, base), nil

@@ -23,15 +23,11 @@ func spanOf(base file, to Point) Span {
 
 func (c catalog) spans() (spans []Span) {
 	latest := map[eraID]int{} // two replicas' bases may alternate
-	for _, base := range c {
-		if base.kind != kindBase {
-			continue
-		}
-		span := spanOf(base, c.chainFrom(base, never).end())
-		if n, begun := latest[base.eraID()]; !begun || spans[n].To.Index < span.From.Index {
-			latest[base.eraID()], spans = len(spans), append(spans, span)
-		} else if span.To.Time.After(spans[n].To.Time) {
-			spans[n].To = span.To
+	for _, base := range c.bases() {
+		if n, begun := latest[base.eraID()]; !begun || spans[n].To.Index < base.end.Index {
+			latest[base.eraID()], spans = len(spans), append(spans, spanOf(base, c.chainFrom(base, never).end()))
+		} else if spans[n].To.Index == base.end.Index && base.end.Time.After(spans[n].To.Time) {
+			spans[n].To = base.end
 		}
 	}
 	return spans
@@ -40,6 +36,8 @@ func (c catalog) spans() (spans []Span) {
 // Status describes an archive. There is a gap between any two spans of one replica's directory.
 type Status struct {
 	Spans []Span `json:"spans"`
+	// Doubts are within the spans. Only a revision or a file's name restores a point of theirs.
+	Doubts []Doubt `json:"doubts,omitempty"`
 	// Complete is a time by which it has every acknowledged write. Unless that is Current, it may have gone on elsewhere.
 	Complete time.Time `json:"complete,omitzero"`
 	Current  bool      `json:"current"`
@@ -59,7 +57,7 @@ func Inspect(ctx context.Context, from Source, progress *Progress) (Status, erro
 		return Status{}, fmt.Errorf("cannot read %s: %w", from, err)
 	}
 	r.forgetPruned()
-	status := Status{Spans: r.intact().spans(), Damaged: r.damage()}
+	status := Status{Spans: r.intact().spans(), Doubts: r.files.allDoubts(), Damaged: r.damage()}
 	if _, err = r.plan(ctx, Target{}); err != nil {
 		return status, err
 	}

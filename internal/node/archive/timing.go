@@ -23,6 +23,12 @@ const (
 	currentFor = 2 * idleInterval
 )
 
+// For prune.go.
+const (
+	// longestStep is the most that the dates of two files differ while the archiver runs and its clock is left alone.
+	longestStep = idleInterval + 5*closeInterval
+)
+
 // For recorder.go.
 const (
 	// pointInterval is how closely a restore can meet a time.

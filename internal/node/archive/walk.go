@@ -22,6 +22,8 @@ type Walk struct {
 	Scratch string
 	// Early reports whether nothing up to a point is wanted, and Late whether nothing after it is.
 	Early, Late func(Point) bool
+	// Times are those that Early and Late go by, if any.
+	Times []time.Time
 	// Follow must apply what each call of [Leg.Replay] gives it. If it fails, so does the walk.
 	Follow   func(ctx context.Context, leg *Leg) error
 	Progress *Progress
@@ -54,9 +56,12 @@ func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
 	if err != nil {
 		return walked, fmt.Errorf("cannot read %s: %w", w.Source, err)
 	}
-	reached := map[eraID]uint64{}
-	for _, base := range r.files {
-		if base.kind != kindBase || w.Late(base.end) || w.passesOver(r.files, base) {
+	if err := w.requireClearTimes(r.files); err != nil {
+		return walked, fmt.Errorf("cannot search %s: %w", w.Source, err)
+	}
+	reached, bases := map[eraID]uint64{}, r.files.bases()
+	for _, base := range bases {
+		if w.Late(base.end) || w.passesOver(bases, base) {
 			continue
 		}
 		index, begun := reached[base.eraID()]
@@ -80,9 +85,21 @@ func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
 	return walked, nil
 }
 
+// requireClearTimes refuses the times that a restore does.
+func (w *Walk) requireClearTimes(files catalog) error {
+	for _, when := range w.Times {
+		if links, reaches := files.cover(Target{time: when}); reaches {
+			if err := files.requireOneState(when, links); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // passesOver reports whether a later base is early enough to start from.
-func (w *Walk) passesOver(files catalog, base file) bool {
-	latest, found := files.last(func(f file) bool { return f.kind == kindBase && f.sameEra(base) && w.Early(f.end) })
+func (w *Walk) passesOver(bases catalog, base file) bool {
+	latest, found := bases.last(func(f file) bool { return f.sameEra(base) && w.Early(f.end) })
 	return found && latest.end.Index > base.end.Index
 }
 
