@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/swapline/swapline/internal/bucket"
@@ -15,12 +17,23 @@ import (
 
 var errOnlyForAFile = errors.New("--skip-hash-check, --allow-missing-writes and --last-state-of are for a file, not an archive")
 
+// outliveTerminal has SIGHUP end a context and not the process, so that what was decrypted can be deleted.
+// Under nohup it changes nothing.
+func outliveTerminal(ctx context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
 func (f snapshotFile) isArchive() bool {
 	info, err := os.Stat(f.File)
 	return err == nil && info.IsDir() || bucket.IsURL(f.File)
 }
 
 func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir string, opts backup.Options) (err error) {
+	ctx, stopListening := outliveTerminal(ctx)
+	defer stopListening()
 	if c.SkipHashCheck || c.AllowMissingWrites || c.LastStateOf != "" {
 		return errOnlyForAFile
 	}
@@ -37,16 +50,19 @@ func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir str
 	defer release()
 	var progress archive.Progress
 	stop := showProgress(ctx, progress.String)
-	point, err := archive.Restore(ctx, source, dataDir, target, opts, &progress)
+	restored, err := archive.Restore(ctx, source, dataDir, target, opts, &progress)
 	if stop(); err != nil {
 		return err
 	}
-	fmt.Printf("Restored %v into %s. The cluster forms once every member has been started with `swapline serve`.\n", point, dataDir)
+	fmt.Printf("Restored %v into %s. The cluster forms once every member has been started with `swapline serve`.\n", restored.Point, dataDir)
+	fmt.Printf("The data is that of cluster %x.\n", restored.Cluster)
 	c.explain()
 	return nil
 }
 
 func (c *snapshotStatusCommand) describeArchive(ctx context.Context) error {
+	ctx, stopListening := outliveTerminal(ctx)
+	defer stopListening()
 	if c.SkipHashCheck || c.LastStateOf != "" {
 		return errOnlyForAFile
 	}

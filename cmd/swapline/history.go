@@ -88,6 +88,8 @@ func (l *historyLines) add(change *history.Change) error {
 }
 
 func (c *historyCommand) fromArchive(ctx context.Context, filter history.Filter, lines *historyLines) error {
+	ctx, stopListening := outliveTerminal(ctx)
+	defer stopListening()
 	source, release, err := c.openArchive(c.Archive)
 	if err != nil {
 		return err

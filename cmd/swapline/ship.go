@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -87,6 +88,9 @@ func (c *keygenCommand) Run(context.Context) error {
 		return err
 	}
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		c.printExisting()
+	}
 	if err != nil {
 		return err
 	}
@@ -96,6 +100,16 @@ func (c *keygenCommand) Run(context.Context) error {
 	}
 	_, err = fmt.Println(key.Recipient())
 	return err
+}
+
+// printExisting refills the file of the public key, which the shell has emptied if the same line is run twice.
+func (c *keygenCommand) printExisting() {
+	keys, _ := readKeys(c.File, age.ParseIdentities) // it may be any file
+	for _, key := range keys {
+		if own, ok := key.(*age.X25519Identity); ok {
+			fmt.Println(own.Recipient())
+		}
+	}
 }
 
 type shipCommand struct {

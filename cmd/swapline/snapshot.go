@@ -79,15 +79,18 @@ type snapshotRestoreCommand struct {
 }
 
 func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
+	dataDir, founders, err := c.Resolve()
+	if dataDir != "" { // first, or a script that goes on after any failure below would start an empty store
+		err = errors.Join(err, backup.Reserve(ctx, dataDir))
+	}
+	if err != nil {
+		return err
+	}
 	if err := c.refuseURL(); err != nil && !c.isArchive() {
 		return err
 	}
 	if c.MarkCompacted != (c.BumpRevision > 0) {
 		return errors.New("--bump-revision and --mark-compacted go together: give both, or neither")
-	}
-	dataDir, founders, err := c.Resolve()
-	if err != nil {
-		return err
 	}
 	opts := backup.Options{
 		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone, Founders: founders, Store: c.StoreID,

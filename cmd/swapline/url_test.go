@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,7 +35,11 @@ func TestAURLIsRefusedInPlaceOfAPath(t *testing.T) {
 		if err == nil || !strings.Contains(string(output), "is a URL") {
 			t.Errorf("%s: %v: %.200s", arguments, err, output)
 		}
-		if left, _ := os.ReadDir(command.Dir); len(left) > 0 {
+		left, _ := os.ReadDir(command.Dir)
+		if strings.HasPrefix(arguments, "snapshot restore") { // which marks its data directory, whatever fails
+			left = slices.DeleteFunc(left, func(e os.DirEntry) bool { return e.Name() == "default.swapline" })
+		}
+		if len(left) > 0 {
 			t.Errorf("%s: it left %v", arguments, left)
 		}
 	}

@@ -110,26 +110,44 @@ func (b *Bucket) Names(ctx context.Context) (names []string, _ error) {
 }
 
 // Put encrypts a file of about this size. The object appears only once it is whole.
+// It succeeds only if the storage then lists it.
 func (b *Bucket) Put(ctx context.Context, name string, file io.Reader, size int64, to []age.Recipient) error {
 	encrypted, err := age.EncryptReader(file, to...)
 	if err != nil {
 		return err
 	}
+	sent, err := b.upload(ctx, name, encrypted, size)
+	if err != nil {
+		return err
+	}
+	return b.requireListed(ctx, name, sent.Size)
+}
+
+// requireListed asks what a restore will. A proxy in the storage's place may answer any request with 200,
+// and a storage may keep an object under another key than it was given.
+func (b *Bucket) requireListed(ctx context.Context, name string, size int64) error {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.keyOf(name)}) {
+		if object.Err != nil || object.Key == b.keyOf(name) && object.Size == size {
+			return object.Err
+		}
+	}
+	return errors.New("the storage took the file, but does not list it: check --s3-endpoint and the prefix")
+}
+
+func (b *Bucket) upload(ctx context.Context, name string, encrypted io.Reader, size int64) (minio.UploadInfo, error) {
 	options := minio.PutObjectOptions{SendContentMd5: true} // which a bucket with an object lock demands
 	if size <= wholeBytes {
 		var whole bytes.Buffer
 		if _, err := whole.ReadFrom(encrypted); err != nil {
-			return err
+			return minio.UploadInfo{}, err
 		}
 		options.DisableMultipart = true
-		_, err = b.client.PutObject(ctx, b.name, b.keyOf(name), bytes.NewReader(whole.Bytes()), int64(whole.Len()), options)
-		return err
+		return b.client.PutObject(ctx, b.name, b.keyOf(name), bytes.NewReader(whole.Bytes()), int64(whole.Len()), options)
 	}
 	// The parts of a try that was cut off are paid for until they are removed. The credentials may not allow that.
 	_ = b.client.RemoveIncompleteUpload(ctx, b.name, b.keyOf(name))
 	options.PartSize = uint64(max(leastPartBytes, size/mostParts))
-	_, err = b.client.PutObject(ctx, b.name, b.keyOf(name), encrypted, -1, options)
-	return err
+	return b.client.PutObject(ctx, b.name, b.keyOf(name), encrypted, -1, options)
 }
 
 // Delete succeeds for a file that is already gone.

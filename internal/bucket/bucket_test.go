@@ -142,7 +142,7 @@ func TestAReadTellsAnOutageFromAMissingOrDamagedFile(t *testing.T) {
 	}
 	for name, want := range map[string]error{
 		"flipped": vfs.ErrDamaged, "short": vfs.ErrDamaged, "empty": vfs.ErrDamaged, "missing": fs.ErrNotExist,
-		"locked": archive.ErrUnavailable, "forbidden": archive.ErrUnavailable,
+		"locked": archive.ErrLocked, "forbidden": archive.ErrUnavailable,
 	} {
 		if _, err := source.Local(t.Context(), name); !errors.Is(err, want) {
 			t.Errorf("%s gave %v, want %v", name, err, want)

@@ -120,7 +120,7 @@ func (s *Source) fetch(ctx context.Context, name string, take func(plain io.Read
 	case object.failure != nil:
 		return unavailable(object.failure)
 	case locked:
-		return unavailable(fmt.Errorf("%s is not encrypted to any key in --decrypt-with", name))
+		return archive.ErrLocked
 	case onThisDisk:
 		return unavailable(err)
 	}

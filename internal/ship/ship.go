@@ -8,6 +8,7 @@
 //  1. Files of changes arrive in order, and a base only after the changes that lead to it.
 //  2. The lag counts only what a restore from the bucket can reach.
 //  3. A file is deleted only once the bucket has a later base that is older than the retention.
+//  4. Nothing is shipped to a prefix that another cluster is using, or that has other keys.
 package ship
 
 import (
@@ -43,7 +44,9 @@ const (
 	// A base that has failed is tried again after basePause, since each try sends all of it.
 	basePause         = 5 * time.Second
 	complaintInterval = time.Minute
-	deleters          = 8
+	// A shipper that is refused its prefix pauses so many times as long as it took to list that.
+	listingPauses = 10
+	deleters      = 8
 )
 
 // A Destination is a [bucket.Bucket].
@@ -67,8 +70,8 @@ type Options struct {
 // A Shipper copies one directory.
 type Shipper struct {
 	Options
-	// complete is a time, in Unix milliseconds, by which every acknowledged write is in the bucket. Zero is unknown.
-	complete   atomic.Int64
+	// complete is a time, on the monotonic clock, by which every acknowledged write is in the bucket. It is nil if unknown.
+	complete   atomic.Pointer[time.Time]
 	failures   prometheus.Counter
 	sent       prometheus.Counter
 	complaints rate.Sometimes
@@ -82,6 +85,8 @@ type Shipper struct {
 	ages     archive.Ages
 	reviewed time.Time
 	head     []byte // as the bucket has it
+	// counted is the last head's time that the lag was given.
+	counted time.Time
 	// arrived is nil unless a base is on its way. It then gets the base's name, or "" after a failure.
 	arrived chan string
 }
@@ -100,18 +105,23 @@ func New(o Options) *Shipper {
 // Lag returns the age in seconds from which every acknowledged write can be restored from the bucket.
 func (s *Shipper) Lag() float64 {
 	complete := s.complete.Load()
-	if complete == 0 {
+	if complete == nil {
 		return math.Inf(1)
 	}
-	return max(time.Since(time.UnixMilli(complete)).Seconds(), 0)
+	return time.Since(*complete).Seconds()
 }
 
 // Run ships until ctx ends. It tries again after any failure.
 func (s *Shipper) Run(ctx context.Context) {
 	defer s.background.Wait()
 	for {
+		began := time.Now()
 		s.complain(ctx, s.catchUp(ctx))
-		if !wait.Sleep(ctx, lookInterval) {
+		pause := lookInterval
+		if s.copy == nil { // the next try lists the whole bucket again
+			pause = min(max(pause, listingPauses*time.Since(began)), complaintInterval)
+		}
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -136,6 +146,10 @@ func (s *Shipper) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !s.copy.Admits(backlog) {
+		s.reviewed = time.Time{}
+		return nil
+	}
 	for _, name := range backlog.Changes {
 		if err := s.send(ctx, name); err != nil {
 			return err
@@ -152,10 +166,19 @@ func (s *Shipper) catchUp(ctx context.Context) error {
 		}
 		s.head = backlog.Head
 	}
-	if complete := s.copy.Complete(backlog); !complete.IsZero() {
-		s.complete.Store(complete.UnixMilli())
-	}
+	s.count(s.copy.Complete(backlog))
 	return nil
+}
+
+// count has the lag go by a head's time. It reads the wall clock once for each, or one that was set back would hide a lag.
+func (s *Shipper) count(complete time.Time) {
+	now := time.Now()
+	if age := now.Sub(complete); !complete.IsZero() && !complete.Equal(s.counted) {
+		s.counted = complete
+		if age > -lookInterval { // or the clock has been set back since
+			s.complete.Store(new(now.Add(-max(age, 0))))
+		}
+	}
 }
 
 func (s *Shipper) send(ctx context.Context, name string) error {
@@ -209,7 +232,16 @@ func (s *Shipper) review(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.copy, s.reviewed, s.head = archive.NewCopy(names), time.Now(), nil
+	found := archive.NewCopy(names)
+	err = found.RequireOwnPlace(ctx, s.From)
+	if err == nil {
+		err = s.claimKeys(ctx, names)
+	}
+	if err != nil {
+		s.copy = nil
+		return err
+	}
+	s.copy, s.reviewed, s.head = found, time.Now(), nil
 	if s.Retention == 0 || s.pruning.Load() {
 		return nil
 	}

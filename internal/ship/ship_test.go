@@ -26,11 +26,17 @@ import (
 type fakeBucket struct {
 	mu    sync.Mutex
 	names []string
+	// keys has the names that say which keys the others have.
+	keys []string
 	// refused is a part of each name that it will not take, or empty.
 	refused string
 }
 
-func (b *fakeBucket) Names(context.Context) ([]string, error) { return b.files(), nil }
+func (b *fakeBucket) Names(context.Context) ([]string, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Concat(b.keys, b.names), nil
+}
 
 func (b *fakeBucket) Put(_ context.Context, name string, _ io.Reader, _ int64, _ []age.Recipient) error {
 	b.mu.Lock()
@@ -38,7 +44,9 @@ func (b *fakeBucket) Put(_ context.Context, name string, _ io.Reader, _ int64, _
 	if b.refused != "" && strings.Contains(name, b.refused) {
 		return errors.New("an outage")
 	}
-	if name != archive.HeadName {
+	if strings.HasPrefix(name, keysPrefix) {
+		b.keys = append(b.keys, name)
+	} else if name != archive.HeadName {
 		b.names = append(b.names, name)
 	}
 	return nil

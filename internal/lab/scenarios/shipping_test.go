@@ -22,7 +22,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 	"github.com/swapline/swapline/internal/lab/seaweed"
-	"github.com/swapline/swapline/internal/node/archive"
 )
 
 const shippedTo = "s3://backups/prod"
@@ -171,7 +170,7 @@ func TestAPrunedBucketStillRestoresTheNewestWrite(t *testing.T) {
 			all := minio.ListObjectsOptions{Prefix: "prod/"}
 			for object := range client.ListObjectsIter(a.within(patience), seaweed.Bucket, all) {
 				a.must(object.Err)
-				if name := strings.TrimSuffix(path.Base(object.Key), ".age"); name != archive.HeadName {
+				if name := strings.TrimSuffix(path.Base(object.Key), ".age"); !strings.HasPrefix(name, "0-") { // the head and the keys' name are never pruned
 					names = append(names, name)
 				}
 			}

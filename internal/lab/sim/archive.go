@@ -144,12 +144,13 @@ func hideCopying(dir string) error {
 
 // restoreArchive returns the keys and the point that a restore on a spare machine gives.
 func (o operator) restoreArchive(dir string, target archive.Target) (keys *pb.RangeResponse, reached archive.Point, _ error) {
-	err := o.newMachine("restorer").command("restore", func(p *process) (err error) {
+	err := o.newMachine("restorer").command("restore", func(p *process) error {
 		opts := backup.Options{KeepRevision: true}
-		reached, err = archive.Restore(o.ctx, archive.Dir(dir), p.dataDir, target, opts, new(archive.Progress))
+		restored, err := archive.Restore(o.ctx, archive.Dir(dir), p.dataDir, target, opts, new(archive.Progress))
 		if err != nil {
 			return err
 		}
+		reached = restored.Point
 		keys, err = torture.ReadRestored(o.ctx, p.dataDir, everything(0))
 		return err
 	})

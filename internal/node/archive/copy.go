@@ -17,6 +17,8 @@ type Copy struct {
 	has map[string]bool
 	// recent are those from the newest base on. A week's 300,000 are too many to go through for each new one.
 	recent catalog
+	// cluster is the one that the place was found to be free for.
+	cluster uint64
 }
 
 // NewCopy takes the names that the place has.

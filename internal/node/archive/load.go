@@ -5,7 +5,10 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"path/filepath"
+	"slices"
 
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/apply"
@@ -14,8 +17,12 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// filesAhead are read while one is applied. That hides most of the round trips to a bucket.
-const filesAhead = 3
+const (
+	// filesAhead are read while one is applied. That hides most of the round trips to a bucket.
+	filesAhead = 3
+	// keySamples is how many files must be locked before the key is taken for a wrong one.
+	keySamples = 32
+)
 
 // noting returns err, and ends the reading if the source is unavailable.
 func (r *reading) noting(err error) error {
@@ -30,21 +37,40 @@ func (r *reading) changes(ctx context.Context, f file) (*changes, error) {
 	return content, r.noting(err)
 }
 
+// requireAKey fails if neither the head nor any of a sample of the files can be decrypted.
+func (r *reading) requireAKey(ctx context.Context) error {
+	if !errors.Is(r.headless, ErrLocked) {
+		return nil
+	}
+	for part := range slices.Chunk(r.files, len(r.files)/keySamples+1) {
+		if _, err := r.source.Read(ctx, part[0].name(), 0); !errors.Is(r.noting(err), ErrLocked) {
+			return context.Cause(ctx)
+		}
+	}
+	return fmt.Errorf("%w: its files are not encrypted to any key in --decrypt-with", ErrUnavailable)
+}
+
+// local returns a path at which a base can be read until the next call. So there need only be room for one.
 func (r *reading) local(ctx context.Context, base file) (string, error) {
+	if r.held != base && r.held != (file{}) {
+		r.source.Release(r.held.name())
+	}
+	r.held = base
 	path, err := r.source.Local(ctx, base.name())
 	return path, r.noting(err)
 }
 
 func (r *reading) checkBase(ctx context.Context, base file) error {
+	if dir, inPlace := r.source.(Dir); inPlace {
+		return backup.CheckDigest(ctx, filepath.Join(string(dir), base.name()))
+	}
+	r.holding.Lock()
+	defer r.holding.Unlock()
 	path, err := r.local(ctx, base)
 	if err != nil {
 		return err
 	}
-	err = backup.CheckDigest(ctx, path)
-	if err != nil || !r.keepsBases {
-		r.source.Release(base.name())
-	}
-	return err
+	return backup.CheckDigest(ctx, path)
 }
 
 // A loaded file is ready to be applied, unless it has a fault.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -130,9 +131,10 @@ type reading struct {
 	source Source
 	// giveUp ends the reading's context.
 	giveUp context.CancelCauseFunc
-	// keepsBases is set if a base that has passed its check will be read again.
-	keepsBases bool
-	files      catalog
+	// held is the one base that the source keeps on this machine, under holding.
+	held    file
+	holding sync.Mutex
+	files   catalog
 	// faults has an entry for each file that has been read, which is nil if the file is intact.
 	faults map[file]error
 	// outlines has one for each intact file of changes.
@@ -160,7 +162,7 @@ func read(ctx context.Context, giveUp context.CancelCauseFunc, from Source, prog
 	if len(r.files) == 0 {
 		return nil, errors.New("it has no file of an archive")
 	}
-	return r, nil
+	return r, r.requireAKey(ctx)
 }
 
 func (r *reading) intact() catalog {

@@ -19,11 +19,18 @@ import (
 // errStartAgain ends a replay that has gone too far, or met a file that it cannot use. It knows better next time.
 var errStartAgain = errors.New("the replay must start again")
 
+// Restored says what a restore has reached.
+type Restored struct {
+	Point
+	// Cluster is the one that had this state.
+	Cluster uint64
+}
+
 // Restore is [backup.Restore] for an archive, which it only reads. It returns the point that it reached:
 // the target, or the last before it that the store ever stood at.
 func Restore(
 	ctx context.Context, from Source, dataDir string, t Target, opts backup.Options, progress *Progress,
-) (Point, error) {
+) (Restored, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	p := &replay{lastIndex: math.MaxUint64, lastRevision: cmp.Or(t.revision, math.MaxInt64)}
@@ -33,7 +40,6 @@ func Restore(
 		if err != nil {
 			return err
 		}
-		p.keepsBases = true
 		for _, f := range p.files {
 			opts.SeenRevision = max(opts.SeenRevision, f.end.Revision)
 		}
@@ -52,9 +58,9 @@ func Restore(
 		}
 	})
 	if err != nil {
-		return Point{}, fmt.Errorf("cannot restore %s: %w", from, err)
+		return Restored{}, fmt.Errorf("cannot restore %s: %w", from, err)
 	}
-	return p.reached, nil
+	return Restored{p.reached, p.chain[0].cluster}, nil
 }
 
 // A replay applies a chain's changes to its base.

@@ -8,9 +8,12 @@ import (
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
-// ErrUnavailable is wrapped by an error of a [Source] that says nothing about the file, such as an outage or a wrong
-// key. It ends the whole reading. Taking it for damage would have an operator settle for an earlier point.
+// ErrUnavailable is wrapped by an error of a [Source] that says nothing about the file, such as an outage.
+// It ends the whole reading. Taking it for damage would have an operator settle for an earlier point.
 var ErrUnavailable = errors.New("the archive is unavailable")
+
+// ErrLocked is for a file that no key opens. Damage to its header looks the same, so the other files have to tell.
+var ErrLocked = errors.New("it is not encrypted to any key in --decrypt-with, or its header is damaged")
 
 // ErrTooLong is for a file that is longer than any archiver writes.
 var ErrTooLong = damaged("it is too long")

@@ -107,6 +107,11 @@ func Claim(ctx context.Context, dataDir string, fill func(Site) error) error {
 	return err
 }
 
+// Reserve marks a directory, which must be empty or missing, for a restore that is still to come.
+func Reserve(ctx context.Context, dataDir string) error {
+	return Claim(context.WithoutCancel(ctx), dataDir, func(Site) error { return nil })
+}
+
 // RequireEmpty fails unless a directory can be restored into. It allows for what an
 // unfinished restore leaves, and for the root of a file system.
 func RequireEmpty(dataDir string) error {
