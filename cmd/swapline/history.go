@@ -107,11 +107,17 @@ func (c *historyCommand) fromArchive(ctx context.Context, filter history.Filter,
 		return errors.New("nothing was searched, as the archive lacks that time: `snapshot status` shows what it covers")
 	}
 	fmt.Fprintf(os.Stderr, "Changes listed: %d.\n", lines.count.Load())
-	for _, leg := range walked.Legs {
+	for i, leg := range walked.Legs {
+		if before := walked.Legs[max(i-1, 0)]; before.Cluster == leg.Cluster && before.To.Revision < leg.From.Revision {
+			fmt.Fprintf(os.Stderr, "The archive has a gap after revision %d, through revision %d.\n", before.To.Revision, leg.From.Revision)
+		}
 		fmt.Fprintf(os.Stderr, "Searched after %v, through %v, in era %d of cluster %s.\n",
 			leg.From, leg.To, leg.Era, leg.Cluster)
 	}
 	fmt.Fprintln(os.Stderr, "Changes at any other time are not listed.")
+	if err := walked.RequireOneClusterAtATime(); err != nil {
+		return err
+	}
 	if len(walked.Damaged) > 0 {
 		return fmt.Errorf("changes are missing, as some files could not be used: %s", strings.Join(walked.Damaged, "; "))
 	}

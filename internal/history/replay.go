@@ -128,7 +128,7 @@ func (r *replayer) apply(ctx context.Context, run []apply.Entry) error {
 		case command.IsStep():
 			command = r.job
 		}
-		if result.Revision > revision {
+		if _, skipping := command.MirrorShows(); result.Revision > revision && !skipping { // which ends a gap
 			revision = result.Revision
 			r.authors = append(r.authors, author{revision, command})
 		}

@@ -74,13 +74,13 @@ func (b *fakeBucket) refuse(part string) {
 // A scene plays the archiver, with empty files.
 type scene struct {
 	*Shipper
-	t      *testing.T
-	bucket *fakeBucket
-	index  int
+	t                     *testing.T
+	bucket                *fakeBucket
+	index, cluster, owner int
 }
 
 func newScene(t *testing.T) *scene {
-	s := &scene{t: t, bucket: new(fakeBucket)}
+	s := &scene{t: t, bucket: new(fakeBucket), cluster: 1, owner: 7}
 	s.Shipper = New(Options{
 		From: archive.Dir(t.TempDir()), To: s.bucket, Retention: time.Hour,
 		Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
@@ -100,7 +100,7 @@ func (s *scene) path(name string) string { return filepath.Join(string(s.From), 
 func (s *scene) write(after int, kind string) string {
 	time.Sleep(time.Millisecond)
 	at := time.Now().UTC().Format("20060102T150405.000Z")
-	name := fmt.Sprintf("%s-%016x-%d-%d-r%[4]d-%016x-e1.%s", at, 1, after, s.index, 7, kind)
+	name := fmt.Sprintf("%s-%016x-%d-%d-r%[4]d-%016x-e1.%s", at, s.cluster, after, s.index, s.owner, kind)
 	s.must(os.WriteFile(s.path(name), nil, 0o600))
 	return name
 }

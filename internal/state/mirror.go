@@ -113,6 +113,19 @@ func (c Command) MirroredThrough(revision int64) Command {
 	return part.Encode()
 }
 
+// MirrorShows returns the Show of a [Mirrored] entry, or else zero, and whether the changes up to there have gaps.
+func (c Command) MirrorShows() (revision int64, skipping bool) {
+	if c.kind() != kindMirrorChanges {
+		return 0, false
+	}
+	e, err := c.openBody()
+	if err != nil {
+		return 0, false
+	}
+	_, _, show, floor, _ := decodeMirrored(e.body) // a malformed entry shows nothing
+	return show, floor > 0
+}
+
 // mirroredCount returns how many changes the body of an entry claims, up to what it has room for.
 func mirroredCount(body []byte) int {
 	d := schema.Decoder{Rest: body}

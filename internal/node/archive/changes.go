@@ -93,12 +93,13 @@ type outline struct {
 	start, end epoch.History
 	// outrunsName is set if a restore to the time in its name would leave some of them out.
 	outrunsName bool
+	skips       []skip
 }
 
 func (c *changes) outline(f file) outline {
 	return outline{c.start, c.historyAt(f.end.Index), slices.ContainsFunc(c.stretches, func(s stretch) bool {
 		return len(s.entries) > 0 && (!s.noted || s.point.Time.After(f.end.Time))
-	})}
+	}), c.skips()}
 }
 
 // extend returns a history after the committed entries that follow it.

@@ -252,6 +252,9 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 			return err
 		}
 	}
+	if err := r.requireUnskipped(t, links); err != nil {
+		return err
+	}
 	if t.passedBy(links) {
 		return fmt.Errorf("it has %v only in a base that was taken afterwards, which may have later changes to users, roles, quotas and leases: pass --until %v for that base",
 			t, Target{time: links[0].end.Time})
@@ -319,8 +322,8 @@ func (r *reading) refusal(t Target, nearest chain) error {
 	if nearest != nil {
 		return r.offer(problem, nearest)
 	}
-	if spans := r.intact().spans(); len(spans) > 0 {
-		return fmt.Errorf("%s. The first point that can be restored is %v", problem, spans[0].From)
+	if bases := r.intact().bases(); len(bases) > 0 {
+		return fmt.Errorf("%s. The first point that can be restored is %v", problem, bases[0].end)
 	}
 	return fmt.Errorf("%s. It has no intact base, so no point can be restored", problem)
 }

@@ -21,16 +21,17 @@ func spanOf(base file, to Point) Span {
 	return Span{strconv.FormatUint(base.cluster, 16), base.era, base.end, to}
 }
 
-func (c catalog) spans() (spans []Span) {
+// runs returns the longest chain from each base that no earlier chain passes.
+func (c catalog) runs() (runs []chain) {
 	latest := map[eraID]int{} // two replicas' bases may alternate
 	for _, base := range c.bases() {
-		if n, begun := latest[base.eraID()]; !begun || spans[n].To.Index < base.end.Index {
-			latest[base.eraID()], spans = len(spans), append(spans, spanOf(base, c.chainFrom(base, never).end()))
-		} else if spans[n].To.Index == base.end.Index && base.end.Time.After(spans[n].To.Time) {
-			spans[n].To = base.end
+		if n, begun := latest[base.eraID()]; !begun || runs[n].end().Index < base.end.Index {
+			latest[base.eraID()], runs = len(runs), append(runs, c.chainFrom(base, never))
+		} else if end := runs[n].end(); end.Index == base.end.Index && base.end.Time.After(end.Time) {
+			runs[n] = append(runs[n], base) // which shows that the store stood still until then
 		}
 	}
-	return spans
+	return runs
 }
 
 // Status describes an archive. There is a gap between any two spans of one replica's directory.
@@ -57,7 +58,7 @@ func Inspect(ctx context.Context, from Source, progress *Progress) (Status, erro
 		return Status{}, fmt.Errorf("cannot read %s: %w", from, err)
 	}
 	r.forgetPruned()
-	status := Status{Spans: r.intact().spans(), Doubts: r.files.allDoubts(), Damaged: r.damage()}
+	status := Status{Spans: r.spans(), Doubts: r.files.allDoubts(), Damaged: r.damage()}
 	if _, err = r.plan(ctx, Target{}); err != nil {
 		return status, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/node/apply"
@@ -38,6 +39,9 @@ type Leg struct {
 	reading *reading
 	chain   chain
 	reached Point
+	// from is where the replay last went on after a gap, and spans are the parts before that.
+	from  Point
+	spans []Span
 }
 
 // Walked says how far a walk got.
@@ -46,6 +50,19 @@ type Walked struct {
 	Legs []Span
 	// Damaged says what is wrong with each file that had to be left out.
 	Damaged []string
+}
+
+// RequireOneClusterAtATime fails if two of the legs' clusters ran side by side, so that their changes are no one history.
+func (w Walked) RequireOneClusterAtATime() error {
+	for i, leg := range w.Legs {
+		for _, other := range w.Legs[:i] {
+			if leg.Cluster != other.Cluster && leg.From.Time.Before(other.To.Time) && other.From.Time.Before(leg.To.Time) {
+				return fmt.Errorf("the list has the changes of two clusters that ran at the same time, %s and %s: "+
+					"search a directory with only one's files", other.Cluster, leg.Cluster)
+			}
+		}
+	}
+	return nil
 }
 
 // Run walks. It goes on from the next base after a gap or a damaged file.
@@ -68,7 +85,7 @@ func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
 		if begun && base.end.Index < index {
 			continue
 		}
-		leg := &Leg{walk: w, reading: r, chain: r.intact().chainFrom(base, w.endsLate), reached: base.end}
+		leg := &Leg{walk: w, reading: r, chain: r.intact().chainFrom(base, w.endsLate), reached: base.end, from: base.end}
 		if end := leg.chain.end(); begun && end.Index <= index || w.Early(end) {
 			continue
 		}
@@ -79,7 +96,8 @@ func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
 			continue
 		}
 		reached[base.eraID()] = leg.reached.Index
-		walked.Legs = append(walked.Legs, spanOf(base, leg.reached))
+		leg.endSpan(leg.reached)
+		walked.Legs = append(walked.Legs, leg.spans...)
 	}
 	walked.Damaged = r.damage()
 	return walked, nil
@@ -104,6 +122,12 @@ func (w *Walk) passesOver(bases catalog, base file) bool {
 }
 
 func (w *Walk) endsLate(c chain) bool { return w.Late(c.end()) }
+
+func (l *Leg) endSpan(at Point) {
+	span := spanOf(l.chain[0], at)
+	span.From = l.from
+	l.spans = append(l.spans, span)
+}
 
 // run notes a faulty file, and fails for anything else.
 func (l *Leg) run(ctx context.Context) error {
@@ -137,7 +161,7 @@ func (l *Leg) run(ctx context.Context) error {
 }
 
 // Replay passes take the leg's entries in order, with a time by which the archiving replica had seen them.
-// take must have applied them to the Backend when it returns.
+// take must have applied them to the Backend when it returns. An entry that skips revisions comes by itself.
 func (l *Leg) Replay(ctx context.Context, take func(entries []apply.Entry, seen time.Time) error) error {
 	r := l.reading
 	r.progress.begin("replaying", len(l.chain)-1)
@@ -173,13 +197,28 @@ func (l *Leg) replayStretch(s stretch, take func([]apply.Entry, time.Time) error
 	if len(entries) == 0 {
 		return nil
 	}
-	if err := take(entries, s.point.Time); err != nil {
-		return err
+	for len(entries) > 0 {
+		skipAt, count := slices.IndexFunc(entries, skipsRevisions), len(entries)
+		if skipAt >= 0 {
+			count = max(skipAt, 1)
+		}
+		if err := take(entries[:count], s.point.Time); err != nil {
+			return err
+		}
+		before, mark := l.reached, l.Backend.Mark()
+		entries, l.reached = entries[count:], Point{s.point.Time, mark.Index, mark.Revision}
+		if skipAt == 0 && mark.Revision > before.Revision {
+			l.endSpan(before)
+			l.from = l.reached
+		}
 	}
-	mark := l.Backend.Mark()
-	l.reached = Point{s.point.Time, mark.Index, mark.Revision}
 	if s.noted && !standsAt(l.Backend, s.point) {
-		return fmt.Errorf("its changes lead to revision %d, where the replica had %v: report this", mark.Revision, s.point)
+		return fmt.Errorf("its changes lead to revision %d, where the replica had %v: report this", l.reached.Revision, s.point)
 	}
 	return nil
+}
+
+func skipsRevisions(e apply.Entry) bool {
+	_, skipping := e.Command.MirrorShows()
+	return skipping
 }
