@@ -37,7 +37,7 @@ archive:
   enabled: false
   size: 100Gi
   retention: 24h
-  bucket: "" # s3://BUCKET/PREFIX
+  bucket: "" # s3://BUCKET/PREFIX, which no other running cluster may have
   endpoint: "" # such as https://s3.eu-west-1.amazonaws.com
   region: us-east-1
   bucketRetention: 168h
@@ -70,5 +70,6 @@ monitoring:
 # With init or restore, the chart gives only the jobs that prepare the voters' volumes. Never keep that in a file.
 task: ""
 restore:
+  bucket: "" # to restore from, at archive.endpoint (default: archive.bucket)
   until: "" # a revision or a time
   secret: swapline-restore # has backup.key

@@ -27,3 +27,12 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [archive-of-a-migration](archive-of-a-migration.md) | `--until REVISION` gave an earlier revision from before a cut | fixed |
 | [two-archives-across-a-rollback](two-archives-across-a-rollback.md) | A restore took two archives of one cluster for one history | fixed |
 | [revert-behind-a-passing-key](revert-behind-a-passing-key.md) | A revert put back a key that was created and deleted just ahead of it | replaced |
+| [clock-prunes-the-archive](clock-prunes-the-archive.md) | A clock that was wrong for seconds deleted an archive | fixed |
+| [clock-picks-an-old-state](clock-picks-an-old-state.md) | After a clock was briefly ahead, a time restored an old state | fixed |
+| [clock-step-moves-the-timeline](clock-step-moves-the-timeline.md) | One member's clock step had `revert` undo a later write | fixed |
+| [drill-in-the-bucket](drill-in-the-bucket.md) | A rehearsal's data was restored as production's | fixed |
+| [restore-failed-before-its-mark](restore-failed-before-its-mark.md) | After a failed restore, voters started as an empty store | fixed |
+| [bucket-after-a-rollback](bucket-after-a-rollback.md) | After the archive's volume was rolled back, the shipper deleted new files | fixed |
+| [lag-covered-what-no-restore-could-read](lag-covered-what-no-restore-could-read.md) | The shipping lag covered files under an old key, or not stored at all | fixed |
+| [gap-in-a-migrations-archive](gap-in-a-migrations-archive.md) | An archive hid the revisions that a migration had skipped | fixed |
+| [damaged-header-of-a-base](damaged-header-of-a-base.md) | One wrong bit in a shipped base's header ended a restore | fixed |

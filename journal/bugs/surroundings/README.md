@@ -33,3 +33,5 @@
 | [grpc-and-tcp-rules](grpc-and-tcp-rules.md) | Small departures from the rules of gRPC, TLS, TCP and file systems | fixed |
 | [rollout-takes-a-second-voter-down](rollout-takes-a-second-voter-down.md) | A rollout took a second voter down | fixed |
 | [blank-clients-from-opens-the-client-port](blank-clients-from-opens-the-client-port.md) | With no entry in `clientsFrom`, the chart opened the client port to everyone | fixed |
+| [scratch-of-an-archives-reader](scratch-of-an-archives-reader.md) | A check of a bucket filled `--scratch`, and SIGHUP left decrypted data there | fixed |
+| [keygen-run-twice](keygen-run-twice.md) | A second run of the manual's `keygen` line emptied the public key | fixed |

@@ -20,7 +20,7 @@
 {{- end }}
 
 {{- with .Values.archive }}
-  {{- if ne (empty .bucket) (empty .endpoint) }}
+  {{- if ne (empty (or .bucket $.Values.restore.bucket)) (empty .endpoint) }}
     {{- fail "archive.bucket and archive.endpoint go together: give both, or neither" }}
   {{- end }}
   {{- if and .bucket (not .enabled) (not $.Values.task) }}
@@ -35,8 +35,8 @@
 {{- if and .Values.task .Release.IsUpgrade }}
   {{- fail "task is set, so this upgrade would delete every replica: use it only with `helm template`" }}
 {{- end }}
-{{- if and (eq .Values.task "restore") (not (and .Values.archive.bucket .Values.restore.until)) }}
-  {{- fail "a restore needs archive.bucket and restore.until: `swapline snapshot status` shows the bucket's points" }}
+{{- if and (eq .Values.task "restore") (not (and (or .Values.restore.bucket .Values.archive.bucket) .Values.restore.until)) }}
+  {{- fail "a restore needs restore.until, and restore.bucket or archive.bucket: `swapline snapshot status` shows the bucket's points" }}
 {{- end }}
 
 {{- /* The controller deletes the pods that are too many at once, whatever the disruption budget says. */}}

@@ -40,7 +40,7 @@ spec:
           args:
             - snapshot
             - restore
-            - {{ quote $.Values.archive.bucket }}
+            - {{ $.Values.restore.bucket | default $.Values.archive.bucket | quote }}
             {{- include "swapline.bucketFlags" $ | nindent 12 }}
             - --decrypt-with=/etc/restore/backup.key
             - {{ printf "--until=%s" (include "swapline.text" $.Values.restore.until) | quote }}

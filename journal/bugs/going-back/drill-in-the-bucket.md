@@ -1,0 +1,20 @@
+# A rehearsal's data was restored as production's
+
+**Status:** fixed.
+
+**Found by** a model-run test of the restore runbook.
+
+**How it showed.** A rehearsal ran with production's settings, so it shipped to the same prefix. A later restore to a time gave the rehearsal's writes, with no warning.
+
+**Cause.** Only a revision was checked for being in two eras. The shipper never looked at whose files were there, and the chart had one value for the source and the target.
+
+**Fix.** A time that two eras cover is refused, with a file's name for each. A restore prints its cluster, and `history` fails if its list mixes two that ran together. The chart has `restore.bucket`.
+The shipper refuses a prefix to which another cluster has shipped since its own began (`archive/rival.go`). If both already have files there, the later one gives way.
+
+**Options that lost.** To refuse only while the other cluster is active would let a rehearsal take over just when production is lost. To refuse any other cluster's files would stop the shipping after every real restore.
+
+**What is left.** The shipper reads only names, so it goes by their dates. A rehearsal that starts while production's shipper is down ships until that returns, and for up to ten minutes more. Those times are then refused.
+
+**Cost.** A cluster with a new directory waits until the last one's files are a minute old.
+
+**Tests.** `TestATimeThatTwoClustersCoverIsRefused`, `TestAClusterShipsNothingToAPrefixThatAnotherIsUsing`, `TestTheLaterClusterGivesWayIfItBeganWhileTheFirstsShipperWasDown`, and for the other side `TestAClusterGoesOnFromOneThatHadStopped`.

@@ -1,0 +1,17 @@
+# After a failed restore, voters started as an empty store
+
+**Status:** fixed.
+
+**Found by** a model-run test of restores from a bucket.
+
+**How it showed.** The file of `--decrypt-with` was missing. A script went on, and the voters bootstrapped an empty store.
+
+**Cause.** Flags were checked and the source was opened before the data directory was marked.
+
+**Fix.** The command marks the directory as soon as it knows its name.
+
+**What is left.** A command line that cannot be parsed names no directory.
+
+**Cost.** A mistyped restore leaves a marked directory. `TestAURLIsRefusedInPlaceOfAPath` now allows that one.
+
+**Test.** `TestARestoreMarksItsDirectoryWhateverFails`.
