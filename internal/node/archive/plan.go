@@ -244,8 +244,8 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 		return r.offer("no replica is archiving to it, so it may be a snapshot that lacks later files", links)
 	}
 	if other, reaches := r.files.rivalsOf(links[0]).cover(t); reaches && t.revision != 0 {
-		return fmt.Errorf("%v and %v each have a %v: give a time, or a directory with only one era's files, such as *-e%d.*",
-			other[0].eraID(), links[0].eraID(), t, links[0].era)
+		return fmt.Errorf("%v and %v each have a %v: give a time or a file's name, or a directory with only one era's files, such as *-%016x-e%d.*",
+			other[0].eraID(), links[0].eraID(), t, links[0].owner, links[0].era)
 	}
 	if !t.time.IsZero() {
 		if err := r.files.requireOneState(t.time, links); err != nil {
