@@ -54,7 +54,8 @@ func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir str
 	if stop(); err != nil {
 		return err
 	}
-	fmt.Printf("Restored %v into %s. The cluster forms once every member has been started with `swapline serve`.\n", restored.Point, dataDir)
+	fmt.Printf("Restored %v into %s. The cluster forms once every member has been started with `swapline serve`.\n",
+		restored.Point, dataDir)
 	fmt.Printf("The data is that of cluster %x.\n", restored.Cluster)
 	c.explain()
 	return nil

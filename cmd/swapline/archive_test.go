@@ -61,8 +61,8 @@ func TestAClosedTerminalLeavesNothingInScratch(t *testing.T) {
 		if err := errors.Join(err, commandIn(t, dir, "archive keygen key").Run()); err != nil {
 			t.Fatal(err)
 		}
-		command := commandIn(t, dir, fmt.Sprintf("%s s3://backups/prod --decrypt-with key --scratch %s --s3-endpoint http://%s",
-			arguments, scratch, silent.Addr()))
+		reach := fmt.Sprintf("--decrypt-with key --scratch %s --s3-endpoint http://%s", scratch, silent.Addr())
+		command := commandIn(t, dir, arguments+" s3://backups/prod "+reach)
 		if err := command.Start(); err != nil {
 			t.Fatal(err)
 		}

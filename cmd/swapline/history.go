@@ -109,7 +109,8 @@ func (c *historyCommand) fromArchive(ctx context.Context, filter history.Filter,
 	fmt.Fprintf(os.Stderr, "Changes listed: %d.\n", lines.count.Load())
 	for i, leg := range walked.Legs {
 		if before := walked.Legs[max(i-1, 0)]; before.Cluster == leg.Cluster && before.To.Revision < leg.From.Revision {
-			fmt.Fprintf(os.Stderr, "The archive has a gap after revision %d, through revision %d.\n", before.To.Revision, leg.From.Revision)
+			fmt.Fprintf(os.Stderr, "The archive has a gap after revision %d, through revision %d.\n",
+				before.To.Revision, leg.From.Revision)
 		}
 		fmt.Fprintf(os.Stderr, "Searched after %v, through %v, in era %d of cluster %s.\n",
 			leg.From, leg.To, leg.Era, leg.Cluster)

@@ -74,11 +74,12 @@ func TestWhatRelease6ShippedOpensWhole(t *testing.T) {
 	}
 }
 
-// Promises: archive-6.
+// Promises: restore-10.
 func TestADamagedHeaderIsToldFromAWrongKey(t *testing.T) {
 	source, dir := sampleSource(t, func(*Source) {})
 	stranger := must(age.GenerateX25519Identity())
-	locked := must(io.ReadAll(must(age.EncryptReader(strings.NewReader("x"), stranger.Recipient())))) // as one wrong bit leaves it
+	// One wrong bit in its header makes a file look like this one.
+	locked := must(io.ReadAll(must(age.EncryptReader(strings.NewReader("x"), stranger.Recipient()))))
 	for _, victim := range append(must(filepath.Glob(dir+"/*-r3-*.db.age")), dir+"/0-newest.age") {
 		must(0, os.WriteFile(victim, locked, 0o600))
 	}

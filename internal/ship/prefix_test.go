@@ -57,7 +57,7 @@ func (s *scene) wantShipping(want bool) {
 	}
 }
 
-// Promises: archive-5.
+// Promises: restore-10.
 func TestAClusterShipsNothingToAPrefixThatAnotherIsUsing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		production := newScene(t)
@@ -69,7 +69,8 @@ func TestAClusterShipsNothingToAPrefixThatAnotherIsUsing(t *testing.T) {
 		production.wantShipping(true)
 		files := len(production.bucket.files())
 		idle(time.Hour, drill) // after production is lost
-		if drill.wantShipping(false); len(production.bucket.files()) != files {
+		drill.wantShipping(false)
+		if len(production.bucket.files()) != files {
 			t.Errorf("the bucket has %q", production.bucket.files())
 		}
 	})

@@ -70,7 +70,7 @@ type Options struct {
 // A Shipper copies one directory.
 type Shipper struct {
 	Options
-	// complete is a time, on the monotonic clock, by which every acknowledged write is in the bucket. It is nil if unknown.
+	// complete is a time, on the monotonic clock, by which every acknowledged write is in the bucket, or nil.
 	complete   atomic.Pointer[time.Time]
 	failures   prometheus.Counter
 	sent       prometheus.Counter
@@ -170,7 +170,8 @@ func (s *Shipper) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// count has the lag go by a head's time. It reads the wall clock once for each, or one that was set back would hide a lag.
+// count has the lag go by a head's time.
+// It reads the wall clock once for each, or one that was set back would hide a lag.
 func (s *Shipper) count(complete time.Time) {
 	now := time.Now()
 	if age := now.Sub(complete); !complete.IsZero() && !complete.Equal(s.counted) {

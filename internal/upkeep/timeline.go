@@ -87,7 +87,8 @@ func (t *Timeline) Encode(now time.Time) (encoded []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range t.points {
-		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(t.millis(now)-p.at)), uint64(p.revision))
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(t.millis(now)-p.at))
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(p.revision))
 	}
 	return encoded
 }
@@ -98,7 +99,8 @@ func (t *Timeline) Merge(now time.Time, encoded []byte) {
 	defer t.mu.Unlock()
 	all := t.points
 	for ; len(encoded) >= pointBytes; encoded = encoded[pointBytes:] {
-		all = append(all, point{t.millis(now) - int64(binary.BigEndian.Uint64(encoded)), int64(binary.BigEndian.Uint64(encoded[8:]))})
+		age, revision := binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint64(encoded[8:])
+		all = append(all, point{t.millis(now) - int64(age), int64(revision)})
 	}
 	slices.SortFunc(all, func(a, b point) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.revision, b.revision)) })
 	t.points = nil

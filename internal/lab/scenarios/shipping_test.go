@@ -170,7 +170,8 @@ func TestAPrunedBucketStillRestoresTheNewestWrite(t *testing.T) {
 			all := minio.ListObjectsOptions{Prefix: "prod/"}
 			for object := range client.ListObjectsIter(a.within(patience), seaweed.Bucket, all) {
 				a.must(object.Err)
-				if name := strings.TrimSuffix(path.Base(object.Key), ".age"); !strings.HasPrefix(name, "0-") { // the head and the keys' name are never pruned
+				// The head and the keys' name are never pruned.
+				if name := strings.TrimSuffix(path.Base(object.Key), ".age"); !strings.HasPrefix(name, "0-") {
 					names = append(names, name)
 				}
 			}

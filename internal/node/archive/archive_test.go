@@ -311,7 +311,8 @@ func requireOfferOfALateRole(t *testing.T, delay time.Duration) {
 	offered, _, _ := strings.Cut(advice, " ")
 	target, err := ParseTarget(offered)
 	must(t, err)
-	if got, err := Restore(t.Context(), Dir(dir), t.TempDir(), target, backup.Options{}, new(Progress)); got.Point != arrival {
+	got, err := Restore(t.Context(), Dir(dir), t.TempDir(), target, backup.Options{}, new(Progress))
+	if got.Point != arrival {
 		t.Errorf("--until %s gave entry %d and %v, want entry %d", offered, got.Index, err, last.end.Index)
 	}
 }

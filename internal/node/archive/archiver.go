@@ -74,7 +74,8 @@ type Archiver struct {
 	saved atomic.Uint64
 	// opened is a moment before the start. Lags count from it, so that no setting of the clock hides one.
 	opened time.Time
-	// recorded is a time, in nanoseconds since then, by which every acknowledged write is in a closed file. Zero is unknown.
+	// recorded is a time, in nanoseconds since then, by which every acknowledged write is in a closed file.
+	// Zero is unknown.
 	recorded atomic.Int64
 	// stranded is the same for the changes that are known to have a base, or notStranded if all have one.
 	stranded atomic.Int64
@@ -88,7 +89,8 @@ type Archiver struct {
 
 // Open fails only for a directory that can never do. Run keeps trying one whose disk fails. The caller must Close the result.
 func Open(o Options) (*Archiver, error) {
-	a := &Archiver{Options: o, restarted: wait.NewSignal(), tried: make(chan struct{}), opened: time.Now().Add(-time.Second)}
+	a := &Archiver{Options: o, restarted: wait.NewSignal(), tried: make(chan struct{})}
+	a.opened = time.Now().Add(-time.Second)
 	if a.Wall == nil {
 		a.Wall = time.Now
 	}

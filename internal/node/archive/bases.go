@@ -119,7 +119,8 @@ func (k *baseKeeper) writeBase(ctx context.Context, era uint64) error {
 	}
 	defer checkpoint.Release()
 	mark, taken := checkpoint.Mark(), time.Now()
-	base := file{kind: kindBase, cluster: k.Store.Identity().Cluster, owner: k.owner, era: era, end: Point{k.now(), mark.Index, mark.Revision}}
+	base := file{kind: kindBase, cluster: k.Store.Identity().Cluster, owner: k.owner, era: era}
+	base.end = Point{k.now(), mark.Index, mark.Revision}
 	d, err := k.newDraft(kindBase)
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@
 //  3. An archiver deletes only regular files whose names carry its directory's random ID.
 //  4. Nothing that fails here stops or slows the replica. It only makes the archive late.
 //  5. An era is one history with no entry missing. A restore keeps to one era, and compares histories at each file.
-//  6. The wall clock dates files, but deletes none. A time that it has shown twice, or stepped over on the way, is refused.
+//  6. The wall clock dates files, but deletes none. A time that it was set back past is refused.
 package archive
 
 import (

@@ -71,7 +71,7 @@ func expiredAt(files catalog, cutoff int64) catalog {
 	return ages.expired(files, h, func(file) bool { return true })
 }
 
-// Promises: archive-2, archive-7.
+// Promises: restore-10.
 func TestNoSettingOfTheClockMakesAFileExpire(t *testing.T) {
 	const day = 24 * time.Hour
 	for name, play := range map[string]func(*script){
@@ -167,7 +167,7 @@ func TestACopyOfARolledBackDirectoryKeepsItsNewFilesAndDropsTheStale(t *testing.
 
 // Each true time must be refused, or give the file that was written then.
 //
-// Promises: archive-5, restore-10.
+// Promises: restore-10.
 func TestATimeGivesItsOwnStateOrNoneAfterTheClockWasWrong(t *testing.T) {
 	for _, wrong := range []time.Duration{time.Minute, -time.Minute, 1000 * time.Hour, -1000 * time.Hour} {
 		for during, play := range map[string]func(*script){
@@ -179,7 +179,8 @@ func TestATimeGivesItsOwnStateOrNoneAfterTheClockWasWrong(t *testing.T) {
 			s.wrong = wrong
 			play(s)
 			s.wrong = 0
-			if s.add(kindChanges, 0); during != "the last write" {
+			s.add(kindChanges, 0)
+			if during != "the last write" {
 				s.run(2 * time.Minute)
 			}
 			t.Run(fmt.Sprint(wrong, " in ", during), func(t *testing.T) { requireOwnStates(t, s, wrong) })
@@ -206,7 +207,7 @@ func requireOwnStates(t *testing.T, s *script, wrong time.Duration) {
 	}
 }
 
-// Promises: archive-5.
+// Promises: restore-10.
 func TestATimeThatTwoClustersCoverIsRefused(t *testing.T) {
 	production, drill := newScript(), newScript()
 	production.run(time.Minute)
@@ -223,7 +224,7 @@ func TestATimeThatTwoClustersCoverIsRefused(t *testing.T) {
 	}
 }
 
-// Promises: archive-1, restore-10.
+// Promises: restore-10.
 func TestNamesAndTheLagOutlastAClockThatWasAhead(t *testing.T) {
 	a, _ := openOnANewStore(t, t.TempDir())
 	record := func(wrong time.Duration) Point {

@@ -244,7 +244,8 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 		return r.offer("no replica is archiving to it, so it may be a snapshot that lacks later files", links)
 	}
 	if other, reaches := r.files.rivalsOf(links[0]).cover(t); reaches && t.revision != 0 {
-		return fmt.Errorf("%v and %v each have a %v: give a time or a file's name, or a directory with only one era's files, such as *-%016x-e%d.*",
+		return fmt.Errorf("%v and %v each have a %v: give a time or a file's name, "+
+			"or a directory with only one era's files, such as *-%016x-e%d.*",
 			other[0].eraID(), links[0].eraID(), t, links[0].owner, links[0].era)
 	}
 	if !t.time.IsZero() {
@@ -297,7 +298,8 @@ func (r *reading) plan(ctx context.Context, t Target) (chain, error) {
 		case intact && reaches && t.last.kind != "" && r.headless != nil:
 			return nil, r.offer(r.headless.Error(), links)
 		case intact && reaches && t.last.kind != "" && r.head.supersedes(links):
-			return nil, fmt.Errorf("%s names %s, which is of another era or history than the highest: give that file's time, or a directory with only its era's files", headName, r.head.newest.name())
+			return nil, fmt.Errorf("%s names %s, which is of another era or history than the highest: "+
+				"give that file's time, or a directory with only its era's files", headName, r.head.newest.name())
 		case intact && reaches:
 			return links, nil
 		case intact:

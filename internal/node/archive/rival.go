@@ -52,15 +52,15 @@ func (c *Copy) RequireOwnPlace(ctx context.Context, dir Dir) error {
 			return fmt.Errorf("cluster %x has shipped to this prefix while cluster %x ran, last %s: give each its own prefix",
 				other, cluster, theirs.last.name())
 		case !begun && time.Since(ended) < currentFor: // an idle store would not have shown yet that it still runs
-			return fmt.Errorf("cluster %x shipped to this prefix under a minute ago, so cluster %x waits to see that it has stopped",
-				other, cluster)
+			return fmt.Errorf("cluster %x shipped to this prefix under a minute ago: waiting to see that it has stopped", other)
 		}
 	}
 	c.cluster = cluster
 	return nil
 }
 
-// Admits reports whether [Copy.RequireOwnPlace] has passed a backlog's cluster. A directory goes on to another after a restore.
+// Admits reports whether [Copy.RequireOwnPlace] has passed a backlog's cluster.
+// A directory goes on to another after a restore.
 func (c *Copy) Admits(b Backlog) bool { return b.head.newest.cluster == c.cluster }
 
 // outranks reports whether a cluster was there before another, and was still at work when that last wrote.

@@ -57,8 +57,9 @@ func (r *reading) skipsIn(links chain) (found []skip) {
 func (r *reading) requireUnskipped(t Target, links chain) error {
 	for _, s := range r.skipsIn(links) {
 		if s.from.Revision < t.revision && t.revision < s.to.Revision {
-			return fmt.Errorf("the archive does not reach %v (it has a gap, where the migration copied a new snapshot of etcd): "+
-				"pass --until %d for the last point before that, or --until %d for the first after it", t, s.from.Revision, s.to.Revision)
+			return fmt.Errorf("the archive does not reach %v (it has a gap, where a migration copied a new snapshot): "+
+				"pass --until %d for the last point before that, or --until %d for the first after it",
+				t, s.from.Revision, s.to.Revision)
 		}
 	}
 	return nil

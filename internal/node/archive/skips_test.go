@@ -46,14 +46,15 @@ func archiveOfARecopy(t *testing.T) Dir {
 	must(t, r.recordFile(t.Context()))
 	must(t, (&baseKeeper{Archiver: a}).writeBase(t.Context(), 1))
 	skip := state.Mirrored{From: state.Position{Revision: 5, Place: 1}, Show: 9, Compact: true}.Encode()
-	commit(put(2, 2, state.Mirrored{Show: 2}), put(3, 5, state.Mirrored{}), skip, skip, put(10, 10, state.Mirrored{Show: 10}))
+	commit(put(2, 2, state.Mirrored{Show: 2}), put(3, 5, state.Mirrored{}), skip, skip)
+	commit(put(10, 10, state.Mirrored{Show: 10}))
 	storetest.Equal(t, "the revision", disk.Backend.Mark().Revision, 10)
 	r.closed = time.Time{} // so that the file is closed at once
 	must(t, r.recordFile(t.Context()))
 	return Dir(a.Dir)
 }
 
-// Promises: restore-10, archive-3, archive-5.
+// Promises: restore-10.
 func TestRevisionsThatAMigrationSkippedAreAGapToEveryReader(t *testing.T) {
 	dir := archiveOfARecopy(t)
 	status, err := Inspect(t.Context(), dir, new(Progress))

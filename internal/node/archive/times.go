@@ -184,11 +184,13 @@ func (c catalog) overtaken(base file, when time.Time) bool {
 func (c catalog) requireOneState(when time.Time, links chain) error {
 	base := links[0]
 	if other, reaches := c.rivalsOf(base).cover(Target{time: when}); reaches {
-		return fmt.Errorf("%v and %v each cover that time: give a revision or a file's name, such as %s for the first, or %s for the second",
+		return fmt.Errorf("%v and %v each cover that time: give a revision or a file's name, "+
+			"such as %s for the first, or %s for the second",
 			other[0].eraID(), base.eraID(), other.lastBy(when).name(), links.lastBy(when).name())
 	}
 	if c.overtaken(base, when) {
-		return fmt.Errorf("the archiver's clock was behind when it wrote %s, which has later writes: give a revision", base.name())
+		return fmt.Errorf("the archiver's clock was behind when it wrote %s, which has later writes: give a revision",
+			base.name())
 	}
 	return c.requireSoundTime(base.eraID(), when)
 }

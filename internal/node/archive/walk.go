@@ -52,7 +52,7 @@ type Walked struct {
 	Damaged []string
 }
 
-// RequireOneClusterAtATime fails if two of the legs' clusters ran side by side, so that their changes are no one history.
+// RequireOneClusterAtATime fails if two of the legs' clusters ran side by side.
 func (w Walked) RequireOneClusterAtATime() error {
 	for i, leg := range w.Legs {
 		for _, other := range w.Legs[:i] {
@@ -213,7 +213,8 @@ func (l *Leg) replayStretch(s stretch, take func([]apply.Entry, time.Time) error
 		}
 	}
 	if s.noted && !standsAt(l.Backend, s.point) {
-		return fmt.Errorf("its changes lead to revision %d, where the replica had %v: report this", l.reached.Revision, s.point)
+		return fmt.Errorf("its changes lead to revision %d, where the replica had %v: report this",
+			l.reached.Revision, s.point)
 	}
 	return nil
 }
