@@ -37,6 +37,8 @@ type Self struct {
 	Reads      *read.Reader
 	// Node is nil on a read replica.
 	Node *raftnode.Node
+	// HasPlace reports whether a read replica is meant to be a member, as an heir is that has lost its disk.
+	HasPlace func() bool
 	// Refusal returns why no client of the cluster can be served yet, or nil.
 	Refusal func() error
 }
@@ -101,10 +103,13 @@ func (r *Self) Current(consistency read.Consistency) error {
 	return r.Reads.Current(consistency)
 }
 
-// Unreliable returns an error while this is a voter that a majority cannot count on: its disk is not proven,
-// or it has stalled. It may answer reads all the same, but a rolling restart must not go on to the next voter.
+// Unreliable returns an error while this is a voter that a majority cannot count on: it has yet to take its place,
+// its disk is not proven, or it has stalled. It may answer reads all the same,
+// but a rolling restart must not go on to the next voter.
 func (r *Self) Unreliable() error {
 	switch {
+	case r.Node == nil && r.HasPlace():
+		return errNoVote
 	case r.Node == nil || r.Node.Proven() && !r.Node.Health.Sick() || r.Node.Status().Learner:
 		return nil
 	case !r.Node.Proven():
@@ -117,8 +122,11 @@ func (r *Self) Unreliable() error {
 // Healthy returns nil if tools may count on this replica: it can answer from its own
 // file, and it votes if it is meant to. It takes no longer than a read of one key.
 func (r *Self) Healthy(consistency read.Consistency) error {
-	if err := r.Current(consistency); err != nil || r.Node == nil {
+	if err := r.Current(consistency); err != nil {
 		return err
+	}
+	if r.Node == nil {
+		return r.Unreliable()
 	}
 	if _, _, relayed := r.Routes.Relay(); relayed && consistency == read.Linearizable {
 		return errRelayed

@@ -41,8 +41,10 @@ type Region struct {
 type Takeover struct {
 	Cluster uint64 `json:"cluster"`
 	Region  string `json:"region"`
-	// At is when that was ordered, in Unix microseconds.
+	// At is when that was ordered, in Unix microseconds. It tells two orders apart, and ranks nothing.
 	At int64 `json:"at"`
+	// PeerURLs are those at which the region was registered. They are kept from the seventh version on.
+	PeerURLs []string `json:"peerURLs,omitempty"`
 	// Kept is the last revision of Cluster that the new one has. It is zero until the founding.
 	Kept int64 `json:"kept,omitempty"`
 }

@@ -18,21 +18,18 @@ import (
 
 // clusterOfSeeds returns the cluster to which most seeds belong. A seed belongs
 // to the cluster that answers there, and to any that lists it as a member or as one that was replaced.
-// It must be of this store, if that is given. The replicas at others are asked too, and count for nothing themselves.
-func clusterOfSeeds(
-	ctx context.Context, s *search, seeds []string, store state.StoreID, others ...string,
-) (uint64, error) {
+// It must be of this store, if that is given.
+func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.StoreID) (uint64, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outcomes := make(chan outcome)
-	asked := slices.Concat(seeds, others)
-	for _, url := range asked {
+	for _, url := range seeds {
 		asking.Go(func() { s.report(ctx, url, 0, outcomes) })
 	}
 	places, anotherStore := map[uint64][]string{}, false
-	for range asked {
+	for range seeds {
 		var o outcome
 		select {
 		case o = <-outcomes:
@@ -122,15 +119,21 @@ func (n namesake) hasReplaced(own allegiance) bool {
 	return own.lineage.Towards(n.Lineage) == state.Replaced
 }
 
-// namesakeOf returns the zero namesake if none answers.
+// namesakeOf returns the zero namesake if none answers. A voter that came as an heir
+// may be a read replica again in the new cluster, and then has no status but its claim.
 func namesakeOf(ctx context.Context, network *peer.Network, voter state.Member) namesake {
 	for _, url := range voter.PeerURLs {
-		asking, cancel := context.WithTimeout(ctx, network.Stretch(peer.Address{URL: url}, handshakeTimeout, askTrips))
-		reply, err := network.Inquire(asking, url, peer.CallNodeStatus)
-		cancel()
-		var standing namesake
-		if err == nil && json.Unmarshal(reply, &standing) == nil && standing.Name == voter.Name {
-			return standing
+		for _, method := range []peer.Method{peer.CallNodeStatus, peer.CallClaim} {
+			asking, cancel := context.WithTimeout(ctx, network.Stretch(peer.Address{URL: url}, handshakeTimeout, askTrips))
+			reply, err := network.Inquire(asking, url, method)
+			cancel()
+			var standing namesake
+			if err == nil && json.Unmarshal(reply, &standing) == nil && standing.Name == voter.Name {
+				return standing
+			}
+			if !method.Lacked(err) {
+				break
+			}
 		}
 	}
 	return namesake{}

@@ -43,17 +43,19 @@ func (e *Examiner) examineSuspects(ctx context.Context) {
 	}
 }
 
-// Examine exchanges sides with whichever replica is at an address. It reports whether both have found no conflict.
-func (e *Examiner) Examine(ctx context.Context, to peer.Address) (fits bool) {
+// Examine exchanges sides with whichever replica is at an address, and returns that one's.
+// Its Conflict is set if either has found one.
+func (e *Examiner) Examine(ctx context.Context, to peer.Address) (other Side, answered bool) {
 	other, err := e.exchange(ctx, to, e.Side())
 	if err != nil {
-		return false // whatever led here will do so again
+		return Side{}, false // whatever led here will do so again
 	}
 	own := e.Meet(other)
 	if own.Conflict && !other.Conflict {
 		_, _ = e.exchange(ctx, to, own) // or it hears at the next meeting
 	}
-	return !own.Conflict
+	other.Conflict = own.Conflict
+	return other, true
 }
 
 // Confront acts on a conflict that an append or a file of that peer has shown.

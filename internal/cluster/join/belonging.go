@@ -34,6 +34,8 @@ const (
 	listsItsPeers
 	// hasItsStore: it has the store ID that the settings state.
 	hasItsStore
+	// hasItsSeeds: it has most of the addresses in a read replica's --follow.
+	hasItsSeeds
 	// hasItsPlace: it has a place under this replica's name, or one that nobody has held.
 	hasItsPlace
 	// hasItsPeers: another member has the name and address that the settings give it, and answers or shares the token.
@@ -44,12 +46,7 @@ const (
 
 // ownCluster returns the answers of the one cluster that this disk may join.
 func (s situation) ownCluster(members []answer) ([]answer, error) {
-	best, strongest := members[0], noEvidence
-	for _, a := range members {
-		if e := s.evidenceFor(a, members); e > strongest {
-			best, strongest = a, e
-		}
-	}
+	best, strongest := s.likeliest(members)
 	if strongest == noEvidence {
 		return nil, notYetf("%q at %s belongs to cluster %x, which this replica's --name, --initial-cluster and --initial-cluster-token do not describe: "+
 			"to join it, list its members in --initial-cluster and set --initial-cluster-state existing; "+
@@ -66,6 +63,41 @@ func (s situation) ownCluster(members []answer) ([]answer, error) {
 		}
 	}
 	return answersOf(best.Cluster, members), nil
+}
+
+// likeliest returns the answer with the strongest evidence. There must be one.
+func (s situation) likeliest(members []answer) (best answer, strongest evidence) {
+	best = members[0]
+	for _, a := range members {
+		if e := s.evidenceFor(a, members); e > strongest {
+			best, strongest = a, e
+		}
+	}
+	return best, strongest
+}
+
+// clusterToFollow is ownCluster for a disk that starts as a read replica's. That needs no place, so a store ID alone
+// would let it follow a trial restore. It returns no answers, and no error, while nothing describes any cluster.
+func (s situation) clusterToFollow() ([]answer, error) {
+	members := those(s.relevant(), answer.inCluster)
+	if len(members) == 0 {
+		return nil, nil
+	}
+	best, strongest := s.likeliest(members)
+	claimants := those(members, func(a answer) bool {
+		return a.Cluster != best.Cluster && s.inherits(a.Members) && !tokensDiffer(a.Token, s.Token)
+	})
+	switch {
+	case strongest < hasItsSeeds && s.ofSeeds != 0:
+		return nil, notYetf("cluster %x has the addresses in --follow, but another --initial-cluster-token: "+
+			"to follow it, give this replica its token or its --store-id", s.ofSeeds)
+	case strongest < hasItsSeeds:
+		return nil, nil
+	case strongest == hasItsSeeds && len(claimants) > 0:
+		return nil, notYetf("cluster %x has the addresses in --follow, but cluster %x lists this replica as a voter: "+
+			"correct --follow, give it --store-id, or remove it from that cluster", best.Cluster, claimants[0].Cluster)
+	}
+	return s.ownCluster(members)
 }
 
 func answersOf(cluster uint64, answers []answer) []answer {
@@ -89,14 +121,34 @@ func (s situation) evidenceFor(a answer, survey []answer) evidence {
 		return noEvidence
 	case isPeer || listsPeers && tokensAgree(a.Token, s.Token):
 		return hasItsPeers
-	case s.settingsLeadTo(a) && slices.ContainsFunc(s.placesIn(a, survey), s.fits):
+	case s.settingsLeadTo(a) && slices.ContainsFunc(s.placesIn(a, survey), s.fits), s.isHeirIn(a):
 		return hasItsPlace
+	case a.Cluster == s.ofSeeds && (s.stated != 0 || !s.tokenRulesOut(a.Cluster)):
+		return hasItsSeeds
 	case s.stated != 0: // no other store's answer comes here
 		return hasItsStore
 	case listsPeers:
 		return listsItsPeers
 	}
 	return noEvidence
+}
+
+// isHeirIn reports whether a cluster has given this replica a voter's place, and the settings bear that out.
+// They may name no address that the cluster still has, since a replacement frees just those.
+func (s situation) isHeirIn(a answer) bool {
+	isSeed := func(h state.Holder) bool { return peer.Overlap(h.PeerURLs, s.Seeds) }
+	hadASeed := slices.ContainsFunc(a.Members, func(m state.Member) bool {
+		return peer.Overlap(m.PeerURLs, s.Seeds) || slices.ContainsFunc(m.Formerly, isSeed)
+	})
+	return s.inherits(a.Members) && (s.stated != 0 || tokensAgree(a.Token, s.Token) || hadASeed || a.Cluster == s.ofSeeds)
+}
+
+// tokenRulesOut reports whether members of a cluster have answered with another token, and none with this replica's.
+// An added member may have none.
+func (s situation) tokenRulesOut(cluster uint64) bool {
+	members := answersOf(cluster, s.answers)
+	return slices.ContainsFunc(members, func(a answer) bool { return tokensDiffer(a.Token, s.Token) }) &&
+		!slices.ContainsFunc(members, func(a answer) bool { return tokensAgree(a.Token, s.Token) })
 }
 
 // placesIn returns the member that a cluster lists at this replica's address. As it

@@ -27,6 +27,8 @@ type Claim struct {
 	Revision int64
 	Replica  string
 	URL      string `json:",omitempty"`
+	// Name is a read replica's. Release 6 gives none.
+	Name string `json:",omitempty"`
 	// Disk is the ID under which a read replica is listed.
 	Disk    uint64        `json:",omitempty"`
 	Store   state.StoreID `json:",omitempty"`

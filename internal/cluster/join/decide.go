@@ -112,6 +112,9 @@ func (s situation) rejoin(members []answer) decision {
 	if err != nil {
 		return waitFor(err)
 	}
+	if s.follows(own) && s.listening {
+		return waitFor(notYetf("listening for a cluster in which this replica votes, before following one"))
+	}
 	if s.follows(own) {
 		return decision{step: stepFollow, cluster: own[0].Cluster, members: own}
 	}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -31,12 +32,18 @@ type Outpost struct {
 	// KeepsUpstream returns at once if it has no upstream, and otherwise when that may have changed or ctx ends.
 	KeepsUpstream func(ctx context.Context)
 
+	// NeverVotes is set if the settings rule out that it has been a voter.
+	NeverVotes bool
+
 	*sentry
+	// opened is when it began to listen, and inviter stands for the last cluster to have called it to its place.
+	opened  time.Time
+	inviter atomic.Pointer[answer]
 }
 
 // NewOutpost returns an Outpost whose functions must be set before Run, and registers its calls with the network.
 func NewOutpost(settings Settings, disk *store.Store, network *peer.Network, logger *slog.Logger) *Outpost {
-	o := &Outpost{sentry: newSentry(surveyor{settings, disk, network, logger})}
+	o := &Outpost{sentry: newSentry(surveyor{settings, disk, network, logger}), opened: time.Now()}
 	if !disk.Partial() { // which can show that the store had data, but has none to found it from
 		network.HandleCall(peer.CallClaim, o.serveClaim)
 		network.HandleCall(peer.CallInvite, o.serveInvitation)
@@ -179,7 +186,7 @@ func (o *Outpost) ownClaim() Claim {
 	defer view.Release()
 	mark := view.Mark()
 	own := Claim{Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0], Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster}
-	own.Disk, own.Lineage = o.store.Identity().Listing, o.store.Lineage()
+	own.Name, own.Disk, own.Lineage = o.Name, o.store.Identity().Listing, o.store.Lineage()
 	own.Milestone, _ = state.MilestoneOf(view) // the store is told of a failed read
 	if mark.Index == 0 {
 		return o.claimSetAside(own)

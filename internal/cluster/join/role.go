@@ -3,7 +3,6 @@ package join
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 
@@ -53,39 +52,31 @@ func (s situation) follows(cluster []answer) bool {
 	return changesRole && !s.listedIn(members)
 }
 
-// Enlist applies for the place that the cluster has at this read replica's address. The admission is zero if there is none.
-func (o *Outpost) Enlist(ctx context.Context) (Admission, error) {
-	known, err := o.roster()
+// HasPlace reports whether the membership lists a place that this read replica is to take.
+func (o *Outpost) HasPlace() bool {
+	known, _ := o.roster() // the store is told of a failed read
 	votersSettings := o.Region != "" || o.store.Identity().Reassigned
 	hasPlace := o.inherits(known.Members) || votersSettings && o.listedIn(known.Members)
-	if err != nil || !hasPlace || len(o.othersURLs(nil, known.Members)) == 0 {
+	return hasPlace && len(o.othersURLs(nil, known.Members)) > 0
+}
+
+// Enlist applies for that place. The admission is zero if there is none.
+func (o *Outpost) Enlist(ctx context.Context) (Admission, error) {
+	known, err := o.roster()
+	urls := o.othersURLs(nil, known.Members)
+	if err != nil || len(urls) == 0 || !o.HasPlace() {
 		return Admission{}, err
 	}
 	if err := vfs.RequireLastingIdentity(o.store.Dir.Path()); err != nil {
 		return Admission{}, err
 	}
 	// Its upstream has met any disk that it has set aside.
-	consent, refusal := o.apply(ctx, o.store.Identity().Cluster, o.othersURLs(nil, known.Members), nil)
+	consent, refusal := o.apply(ctx, o.store.Identity().Cluster, urls, nil)
 	if consent.Cluster == 0 {
-		return consent, errors.New(cmp.Or(refusal, "the cluster has no leader"))
+		return consent, errors.New(cmp.Or(refusal, "no leader answers at the members' peer URLs"))
 	}
 	// As a member it must not meet a membership from before its own.
 	return consent, o.store.Applier.Await(ctx, consent.Since)
-}
-
-// serveInvitation tells an heir that has lost its disk whom else to ask. Every voter that its settings name may have
-// been replaced. The settings must still describe the cluster that answers there: see package follow.
-func (o *Outpost) serveInvitation(_ context.Context, _ peer.Identity, body []byte) ([]byte, error) {
-	var got invitation
-	if err := json.Unmarshal(body, &got); err != nil {
-		return nil, err
-	}
-	id := o.store.Identity()
-	known := slices.Equal(o.othersURLs(nil, id.Members), o.othersURLs(nil, got.Members))
-	if id.Cluster != 0 || known || !o.inherits(got.Members) {
-		return nil, nil
-	}
-	return nil, o.store.UpdateIdentity(func(id *datadir.Identity) { id.Members = got.Members })
 }
 
 // BecomeMember gives a read replica's closed disk the place that it was admitted to.

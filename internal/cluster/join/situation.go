@@ -29,6 +29,8 @@ type situation struct {
 
 	calls
 	answers []answer
+	// ofSeeds is the cluster that has most of the addresses in a read replica's --follow, if one does.
+	ofSeeds uint64
 
 	now time.Time
 	// newCluster and newStore are drawn at random, in case a founding needs them.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/cluster/rollcall"
@@ -57,8 +56,7 @@ func newStarter(on surveyor) *starter {
 	s.opened.hasDoubted = on.store.Dir.Doubted().Exists()
 	s.opened.file, s.unreadable = summarize(on.store)
 	s.listener.store = s.opened.stated
-	// A survivor waits out each URL that is silent, in its dial and again in its calls.
-	s.listener.period = on.network.Stretch(peer.Address{}, listeningPeriod(on.PeerURLs), 0) * time.Duration(max(1, len(on.PeerURLs)))
+	s.listener.period = on.listeningTime()
 	on.network.HandleCall(peer.CallNodeStatus, s.serveStatus)
 	on.network.HandleCall(peer.CallInvite, s.listener.serve)
 	on.network.HandleCall(peer.CallRemind, s.serveReminder)
@@ -182,6 +180,9 @@ func (s *starter) observe(ctx context.Context) (situation, error) {
 	s.claims.collect(ctx, s.surveyor, before.silent())
 	s.claims.learn(ctx, s.surveyor, s.situation())
 	answers := s.survey(ctx, before.toAsk())
+	if len(s.Seeds) > 0 && before.disk.Cluster == 0 && before.disk.Seed == nil {
+		answers = append(answers, s.surveyBeyond(ctx, before.toAsk(), answers)...)
+	}
 	var converted []string
 	for _, a := range answers {
 		converted = append(converted, a.Converted...)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/state"
 )
 
 // A surveyor asks other replicas about themselves, on behalf of one disk. It keeps no state.
@@ -38,6 +39,25 @@ func (s surveyor) survey(ctx context.Context, urls []string) []answer {
 	}
 	asking.Wait()
 	return slices.DeleteFunc(answers, func(a answer) bool { return a.ID == 0 })
+}
+
+// surveyBeyond finds members through read replicas, which answer no survey, if these answers have none.
+// Every address in a replica's settings may be a read replica's by now.
+func (s surveyor) surveyBeyond(ctx context.Context, asked []string, answers []answer) []answer {
+	if slices.ContainsFunc(answers, answer.inCluster) {
+		return nil
+	}
+	listed := make([][]state.Member, len(asked))
+	var asking sync.WaitGroup
+	for i, url := range asked {
+		asking.Go(func() {
+			claim, _ := ask[Claim](ctx, s, url, peer.CallClaim, []byte(withListing)) // silence lists nobody
+			listed[i] = claim.Listing.Members
+		})
+	}
+	asking.Wait()
+	urls := slices.DeleteFunc(s.othersURLs(nil, listed...), func(url string) bool { return slices.Contains(asked, url) })
+	return those(s.survey(ctx, urls), answer.inCluster)
 }
 
 func ask[Reply NodeStatus | Claim](ctx context.Context, s surveyor, url string, method peer.Method, request []byte) (reply Reply, err error) {
@@ -69,6 +89,12 @@ func (s surveyor) tell(ctx context.Context, notices map[string]contest) {
 func (s surveyor) callTimeout(url string) time.Duration {
 	const trips = 4
 	return s.network.Stretch(peer.Address{URL: url}, statusTimeout, trips)
+}
+
+// listeningTime is how long an empty disk listens for a member that is missing one at its address.
+// That member waits out each URL that is silent, in its dial and again in its calls.
+func (s surveyor) listeningTime() time.Duration {
+	return s.network.Stretch(peer.Address{}, listeningPeriod(s.PeerURLs), 0) * time.Duration(max(1, len(s.PeerURLs)))
 }
 
 // those returns the answers for which holds is true.

@@ -42,7 +42,7 @@ func TestARemovedMemberStaysAndReportsItsRemoval(t *testing.T) {
 	r.drive(func() { storetest.Equal(t, "reported", r.reporter.report().Committed, position{2, 2}) })
 }
 
-func TestAMemberIsToldOfItsRemovalOnlyOnceThatIsSaved(t *testing.T) {
+func TestAMemberIsToldOfItsRemovalOnlyOnceAMajorityHasSavedThat(t *testing.T) {
 	r := newRig(t)
 	close(r.joined)
 	listener, err := r.Network.Listen("http://127.0.0.1:0")
@@ -60,5 +60,8 @@ func TestAMemberIsToldOfItsRemovalOnlyOnceThatIsSaved(t *testing.T) {
 	r.hearChange(memberChange(state.MemberRemove, 3), 2)
 	storetest.Equal(t, "verdict before the sync", greet(), "")
 	r.sync()
+	storetest.Equal(t, "verdict before the next entry is committed", greet(), "")
+	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(r.Store.LastIndex(), 2, 2, 1, r.Store.LastIndex()+1))
+	must(t, r.Store.Applier.Await(t.Context(), r.Store.LastIndex()))
 	storetest.Equal(t, "verdict after it", greet(), replyRemoved)
 }

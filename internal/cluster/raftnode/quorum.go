@@ -24,19 +24,23 @@ func (n *Node) suffices(voice func(id uint64) proof.Voice) bool {
 
 // mayLackAVoter reports whether the log ends in a change of voters that may have committed unknown to this node.
 // A learner could then have become a voter, and be the only one that remembers a write.
-// It has not if every member, each learner too, says that it knows of no such commit.
+// It has not if no member knows of such a commit, and the voters and that learner all say so.
 func (n *Node) mayLackAVoter() bool {
-	change := n.Store.UnmarkedChange(n.Store.LastIndex())
-	if change <= n.membersIndex {
+	index := n.Store.UnmarkedChange(n.Store.LastIndex())
+	if index <= n.membersIndex {
 		return false
 	}
+	change, known := n.changeAt(index)
 	heard := n.standstill.heard()
 	return slices.ContainsFunc(n.members, func(m state.Member) bool {
 		if m.ID == n.id || n.vacant(m.ID) {
 			return false
 		}
-		report, connected := heard[m.ID]
-		return !connected || report.Committed.Index >= change
+		if report, connected := heard[m.ID]; connected {
+			return report.Committed.Index >= index
+		}
+		// Any other learner has promised nothing, and may be a read replica that needs a leader to become one.
+		return !m.Learner || !known || change.Kind == state.MemberPromote && change.ID == m.ID
 	})
 }
 

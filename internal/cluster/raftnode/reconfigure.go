@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/apply"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -18,6 +19,16 @@ import (
 func packMemberChange(command state.Command) (*raftpb.Entry, error) {
 	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: command})
 	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}, err
+}
+
+// changeAt returns the change of members at an index, if the log still has it.
+func (n *Node) changeAt(index uint64) (_ state.MemberChange, known bool) {
+	entries, err := n.Store.Log.Entries(index, index+1, 0)
+	if err != nil || len(entries) == 0 {
+		return state.MemberChange{}, false
+	}
+	change, err := apply.FromLog(entries[0]).Command.MemberChange()
+	return change, err == nil
 }
 
 func confState(members []state.Member) *raftpb.ConfState {
@@ -75,7 +86,7 @@ func (n *Node) adoptMembers(members []state.Member, index uint64) {
 	switch own := membership(members, n.id, n.greeter.greeting()); own {
 	case replyWelcome:
 	case replyRemoved, replySucceeded: // it may be the only one that knows (see commits.go)
-		n.Logger.Info("this member has been removed, and stops once another has saved that")
+		n.Logger.Info("this member has been removed, and stops once a majority has saved that")
 		return
 	default:
 		n.stop(own.err(n.id))

@@ -8,7 +8,9 @@
 //  2. Nobody is told to yield. A replica asks those that its own log has registered, and judges their answers (yield.go).
 //     Only a read replica with no log, and so nothing to lose, goes by its settings. One with no record asks its voters (orphan.go).
 //     A voter whose log has lost the registration needs proof that it once had it (forgotten.go).
+//     A promoted region that has left the registered addresses calls, and shows that it comes from them (lineage.go).
 //  3. A replica that yields keeps its disk.
+//  4. Of two promotions that do not descend from each other, only an operator gives one up (lineage.go).
 package region
 
 import (
@@ -60,7 +62,7 @@ type Agent struct {
 	// reachesStandby is what a member's last patrol found.
 	reachesStandby atomic.Bool
 	diskTrials     chan chan<- error
-	// successor is the peer URL of the last member of a promoted cluster to have asked for a card.
+	// successor is the peer URL of the last member of a promoted cluster that has called, and is not registered.
 	successor atomic.Pointer[string]
 }
 
@@ -95,7 +97,7 @@ func (a *Agent) Run(ctx context.Context) {
 		} else if a.Node == nil {
 			lone.step(ctx, working)
 		}
-		if url := a.successor.Swap(nil); url != nil && a.Node != nil && !registers(a.known(), *url) {
+		if url := a.successor.Swap(nil); url != nil && a.Node != nil {
 			if why := a.recall(ctx, *url); why != nil {
 				a.Stop(why)
 			}

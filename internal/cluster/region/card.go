@@ -31,6 +31,8 @@ type card struct {
 	Silence time.Duration
 
 	Regions state.Regions
+	// Lineage is zero until it has a file of its Cluster. Release 6 sends none.
+	Lineage state.Lineage
 	// Members and Revision are as of the index Applied.
 	Members  []state.Member
 	Applied  uint64
@@ -57,6 +59,7 @@ func (a *Agent) card() (card, error) {
 		Name: a.Name, Region: a.Region, PeerURLs: a.PeerURLs, Store: a.Store.StoreID(), Cluster: id.Cluster,
 		ReadReplica: id.ReadReplica, Promoting: id.Promoting(), Working: a.Working(), ReachesStandby: a.reachesStandby.Load(),
 		Regions: id.Regions, Members: members, Applied: view.Mark().Index, Revision: view.Mark().Revision,
+		Lineage: a.Store.Lineage(),
 	}
 	if own.Promoting {
 		own.Revision = seed.Keeps(a.Store)
@@ -93,7 +96,7 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 	}
 	if string(body) == tellInheritance {
 		own.Inherited = a.inheritance()
-	} else if url, ok := strings.CutPrefix(string(body), askBackAt); ok {
+	} else if url, ok := strings.CutPrefix(string(body), askBackAt); ok && !registers(a.known(), url) {
 		a.successor.Store(&url)
 	} else if other, ok := strings.CutPrefix(string(body), compareWith); ok {
 		if own.Kinship, err = a.kinshipOf([]byte(other)); err != nil {
@@ -185,6 +188,10 @@ func those[T any](items []T, holds func(T) bool) []T {
 // lists reports whether one of the replicas is at any of these URLs.
 func lists(replicas []state.Member, urls []string) bool {
 	return slices.ContainsFunc(replicas, func(m state.Member) bool { return peer.Overlap(m.PeerURLs, urls) })
+}
+
+func urlsOf(replicas []state.Member) []string {
+	return slices.Concat(convert(replicas, func(m state.Member) []string { return m.PeerURLs })...)
 }
 
 // registers reports whether a replica of either region is at any of these URLs.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -59,6 +60,9 @@ func (o operator) force(ctx context.Context, given Order) (*Loss, error) {
 		return nil, refusef("%q still hears a leader, so nothing need be lost: promote without --force", working[0].Name)
 	}
 	takeover := state.Takeover{Cluster: id.Cluster, Region: name, At: time.Now().UnixMicro()}
+	if o.fileVersion() >= compat.Seventh { // an earlier build would drop them from its copy of the record
+		takeover.PeerURLs = urlsOf(next.Primary.Replicas)
+	}
 	if last := len(next.Takeovers) - 1; id.Promoting() { // this order replaces that one
 		takeover.Cluster, next.Takeovers = next.Takeovers[last].Cluster, next.Takeovers[:last]
 	}
@@ -73,6 +77,14 @@ func (o operator) force(ctx context.Context, given Order) (*Loss, error) {
 	}
 	o.Logger.Warn("an operator promotes this region by force", "region", name, "revision", loss.Revision, "without", loss.Absent)
 	return &loss, o.pledgeAll(context.WithoutCancel(ctx), order)
+}
+
+// fileVersion is one that every disk which could found the cluster has reached, since the most advanced does.
+func (o operator) fileVersion() compat.Version {
+	view := o.Store.Backend.Pin()
+	defer view.Release()
+	version, _ := state.ClusterVersion(view) // the store is told of a failed read
+	return version
 }
 
 // AwaitsFounders says why a founder with a blank file can take no order. It returns "" at any other replica.

@@ -48,7 +48,12 @@ func (a *Agent) recall(ctx context.Context, urls ...string) error {
 	}
 	replies := a.poll(convert(urls, func(url string) state.Member { return state.Member{PeerURLs: []string{url}} }),
 		func(m state.Member) (card, error) { return a.askWithin(ctx, cardTimeout, m, []byte(tellInheritance)) })
-	why := patrol{a}.judge(those(cardsOf(replies), a.hasForgotten))
+	cards := cardsOf(replies)
+	inherits := func(c card) bool { return inheritsRegistration(c, a.known()) }
+	if why := (patrol{a}).judge(ctx, those(cards, inherits)); why != nil {
+		return why
+	}
+	why := patrol{a}.judge(ctx, those(cards, a.hasForgotten))
 	if why == nil || errors.Is(why, raftnode.ErrRemoved) || a.mostHaveForgotten(ctx, members) {
 		return why
 	}

@@ -27,7 +27,7 @@ func (o *orphan) step(ctx context.Context, working bool) {
 	if len(voters) == 0 {
 		return
 	}
-	if why := (patrol{o.Agent}).judge(o.survey(ctx, voters[o.asked%len(voters):][:1])); why != nil {
+	if why := (patrol{o.Agent}).judge(ctx, o.survey(ctx, voters[o.asked%len(voters):][:1])); why != nil {
 		o.Stop(why)
 	}
 }

@@ -61,29 +61,32 @@ func TestOnlyTheLastFitOldVoterWaitsForAnotherToReopen(t *testing.T) {
 	}
 }
 
-func TestOfTwoClustersAtMostOneYields(t *testing.T) {
+func TestOfTwoClustersAtMostOneYieldsAndNoClockDecides(t *testing.T) {
 	after := func(cluster uint64, takeovers ...state.Takeover) card {
 		return card{Cluster: cluster, Regions: state.Regions{Takeovers: takeovers}}
 	}
-	yields := func(own, other card) bool {
-		return supersedes(other, datadir.Identity{Cluster: own.Cluster, Regions: own.Regions})
+	kinTo := func(own, other card) kin {
+		return kinOf(other, datadir.Identity{Cluster: own.Cluster, Regions: own.Regions})
 	}
 	west, east, back := state.Takeover{Cluster: 1, Region: "west", At: 10}, state.Takeover{Cluster: 1, Region: "east", At: 20}, state.Takeover{Cluster: 2, Region: "east", At: 5}
+	failed := state.Takeover{Cluster: 1, Region: "west", At: 15}
 	for name, c := range map[string]struct {
-		own, other card
-		yields     bool
+		own, other    card
+		want, reverse kin
 	}{
-		"to its successor":                  {after(1), after(2, west), true},
-		"to that one's, whatever the clock": {after(1), after(3, west, back), true},
-		"after a takeover of its own":       {after(2, west), after(3, west, back), true},
-		"to the later of two regions":       {after(2, west), after(3, east), true},
-		"not to a restore":                  {after(1), after(2), false},
-		"not to a restore of itself":        {after(2, west), after(3, west), false},
-		"not to another's successor":        {after(9), after(2, west), false},
-		"not to a founding that may fail":   {after(1), after(0, west), false},
+		"its successor":                  {after(1), after(2, west), successor, unrelated},
+		"that one's, whatever the clock": {after(1), after(3, west, back), successor, unrelated},
+		"after a takeover of its own":    {after(2, west), after(3, west, back), successor, unrelated},
+		"another order to its region":    {after(4, failed), after(3, west, back), successor, unrelated},
+		"the other region":               {after(2, west), after(3, east), rival, rival},
+		"the other region's successor":   {after(4, east), after(3, west, back), rival, rival},
+		"a restore":                      {after(1), after(2), unrelated, unrelated},
+		"a restore of itself":            {after(2, west), after(3, west), unrelated, unrelated},
+		"another's successor":            {after(9), after(2, west), unrelated, unrelated},
+		"a founding that may fail":       {after(1), after(0, west), unrelated, unrelated},
 	} {
-		if got, reverse := yields(c.own, c.other), yields(c.other, c.own); got != c.yields || reverse {
-			t.Errorf("%s: it yields: %v, and the other: %v", name, got, reverse)
+		if got, reverse := kinTo(c.own, c.other), kinTo(c.other, c.own); got != c.want || reverse != c.reverse {
+			t.Errorf("%s: the kin is %v, and the other way %v", name, got, reverse)
 		}
 	}
 }

@@ -60,10 +60,10 @@ func (p position) next() (move, state.Member) {
 	return moveWait, state.Member{}
 }
 
-// replicasOf returns the voters as a region lists them.
+// replicasOf returns the voters as a region lists them: one for each place, so an heir only once its voter has left.
 func replicasOf(members []state.Member) (replicas []state.Member) {
 	for _, m := range members {
-		if m.MeantToVote() && m.Name != "" {
+		if m.MeantToVote() && m.Name != "" && m.Replaces == 0 {
 			replicas = append(replicas, state.Member{Name: m.Name, PeerURLs: m.PeerURLs})
 		}
 	}

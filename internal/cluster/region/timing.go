@@ -41,6 +41,9 @@ const (
 const (
 	// patrolInterval is how often a replica of either region asks the standby whether it has taken over.
 	patrolInterval = 250 * time.Millisecond
+	// callerWait is how long such a replica may take to reach one that has just started: a round that waits out a
+	// silent replica, the pause, and the resending of a lost SYN.
+	callerWait = cardTimeout + 2*patrolInterval + time.Second
 	// Any other asks one of them every glanceInterval. It asks all only once it has had no upstream for orphanedAfter, so that an election brings no crowd.
 	glanceInterval = 2 * time.Second
 	orphanedAfter  = 2 * time.Second

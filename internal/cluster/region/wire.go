@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/memberpb"
 	"github.com/swapline/swapline/internal/cluster/region/regionpb"
 	"github.com/swapline/swapline/internal/cluster/rollcall"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -20,6 +21,7 @@ func encodeCard(c card) ([]byte, error) {
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, SilenceNanos: int64(c.Silence),
 		Regions: packRegions(c.Regions), Members: memberpb.FromState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside, Inherited: c.Inherited,
 		OwnerUrls: c.OwnerURLs, History: c.History, Milestone: c.Milestone, Kinship: string(c.Kinship),
+		LineageName: packName(c.Lineage.Name), Replaces: convert(c.Lineage.Replaces, packName),
 	})
 }
 
@@ -31,7 +33,16 @@ func decodeCard(body []byte) (card, error) {
 		ReadReplica: c.ReadReplica, Promoting: c.Promoting, Working: c.Working, ReachesStandby: c.ReachesStandby, Silence: time.Duration(c.SilenceNanos),
 		Regions: unpackRegions(c.Regions), Members: memberpb.ToState(c.Members), Applied: c.Applied, Revision: c.Revision, Empty: c.Empty, SetAside: c.SetAside, Inherited: c.Inherited,
 		OwnerURLs: c.OwnerUrls, History: c.History, Milestone: c.Milestone, Kinship: rollcall.Kinship(c.Kinship),
+		Lineage: state.Lineage{Name: unpackName(c.LineageName), Replaces: convert(c.Replaces, unpackName)},
 	}, err
+}
+
+func packName(name epoch.Name) *regionpb.ClusterName {
+	return &regionpb.ClusterName{Cluster: name.Cluster, Choice: name.ID}
+}
+
+func unpackName(name *regionpb.ClusterName) epoch.Name {
+	return epoch.Name{Cluster: name.GetCluster(), ID: name.GetChoice()}
 }
 
 func encodePromotion(order seed.Promotion) ([]byte, error) {
@@ -56,7 +67,9 @@ func packRegions(r state.Regions) *regionpb.Regions {
 		return &regionpb.Region{Name: r.Name, Replicas: memberpb.FromState(r.Replicas)}
 	}
 	takeover := func(t state.Takeover) *regionpb.Takeover {
-		return &regionpb.Takeover{Cluster: t.Cluster, Region: t.Region, AtUnixMicros: t.At, Kept: t.Kept}
+		return &regionpb.Takeover{
+			Cluster: t.Cluster, Region: t.Region, AtUnixMicros: t.At, Kept: t.Kept, PeerUrls: t.PeerURLs,
+		}
 	}
 	return &regionpb.Regions{Serial: r.Serial, Primary: region(r.Primary), Standby: region(r.Standby), Switching: r.Switching, Takeovers: convert(r.Takeovers, takeover)}
 }
@@ -66,7 +79,7 @@ func unpackRegions(r *regionpb.Regions) state.Regions {
 		return state.Region{Name: r.GetName(), Replicas: memberpb.ToState(r.GetReplicas())}
 	}
 	takeover := func(t *regionpb.Takeover) state.Takeover {
-		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros, Kept: t.Kept}
+		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros, Kept: t.Kept, PeerURLs: t.PeerUrls}
 	}
 	return state.Regions{
 		Serial: r.GetSerial(), Primary: region(r.GetPrimary()), Standby: region(r.GetStandby()), Switching: r.GetSwitching(), Takeovers: convert(r.GetTakeovers(), takeover),

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/seed"
 	"github.com/swapline/swapline/internal/state"
 )
@@ -36,12 +37,15 @@ func requireRoundTrip[T any](t *testing.T, sent T, encode func(T) ([]byte, error
 func TestMessagesArriveWhole(t *testing.T) {
 	regions := full(t, state.Regions{
 		Serial: 1, Primary: state.Region{Name: "west", Replicas: membersOf("xy")}, Standby: state.Region{Name: "east", Replicas: membersOf("a")}, Switching: true,
-		Takeovers: []state.Takeover{full(t, state.Takeover{Cluster: 2, Region: "west", At: 3, Kept: 10})},
+		Takeovers: []state.Takeover{
+			full(t, state.Takeover{Cluster: 2, Region: "west", At: 3, Kept: 10, PeerURLs: []string{"t"}}),
+		},
 	})
 	requireRoundTrip(t, card{
 		Name: "x", Region: "west", PeerURLs: []string{"p", "q"}, Store: 4, Cluster: 5, ReadReplica: true, Promoting: true, Working: true, ReachesStandby: true, Silence: 6,
 		Regions: regions, Members: []state.Member{{ID: 7, Name: "y", PeerURLs: []string{"r"}, ClientURLs: []string{"s"}, Learner: true}}, Applied: 8, Revision: 9, Empty: true, SetAside: 11, Inherited: []byte{12},
 		OwnerURLs: []string{"o"}, History: []byte{13}, Milestone: []byte{14}, Kinship: "forked",
+		Lineage: state.Lineage{Name: epoch.Name{Cluster: 5, ID: 15}, Replaces: []epoch.Name{{Cluster: 2}}},
 	}, encodeCard, decodeCard)
 	requireRoundTrip(t, seed.Promotion{Regions: regions, Founders: map[string][]string{"x": {"p", "q"}, "y": {"r"}}, Vetted: true}, encodePromotion, decodePromotion)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/cluster/peer"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
@@ -26,7 +26,19 @@ func (a *Agent) Vet(ctx context.Context, others []string) error {
 	if !a.concerned(regions) && !regions.Switching {
 		regions.Primary.Replicas = nil
 	}
-	return patrol{a}.judge(a.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas))
+	callersHeard := time.Now().Add(callerWait)
+	cards := a.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas)
+	if why := (patrol{a}).judge(ctx, cards); why != nil || a.Node == nil || regions.Standby.Name == "" {
+		return why
+	}
+	// A promotion takes most of the standby, whose places may have gone to other machines since. Those would call.
+	follows := func(c card) bool {
+		return c.Cluster == a.Store.Identity().Cluster && lists(regions.Standby.Replicas, c.PeerURLs)
+	}
+	if !isMajority(len(those(cards, follows)), regions.Standby) {
+		wait.Sleep(ctx, time.Until(callersHeard))
+	}
+	return nil
 }
 
 // concerned reports whether this replica votes, or may come to.
@@ -46,7 +58,7 @@ func (p patrol) glance(ctx context.Context, round int, regions state.Regions) bo
 		return false
 	}
 	c, _ := p.ask(ctx, replicas[round/every%len(replicas)]) // silence says nothing
-	return supersedes(c, *p.Store.Identity())
+	return kinOf(c, *p.Store.Identity()) != unrelated
 }
 
 func (p patrol) run(ctx context.Context) {
@@ -71,40 +83,31 @@ func (p patrol) run(ctx context.Context) {
 		standby := those(cards, func(c card) bool { return lists(regions.Standby.Replicas, c.PeerURLs) })
 		p.reachesStandby.Store(len(standby) > 0)
 		cutOff = regions.Switching || !slices.ContainsFunc(standby, func(c card) bool { return c.Working })
-		if why := p.judge(cards); why != nil {
+		if why := p.judge(ctx, cards); why != nil {
 			p.Stop(why)
 			return
 		}
 	}
 }
 
-func (p patrol) judge(cards []card) error {
+// judge returns why this replica must stop, if it must. Over a conflict it only refuses clients.
+func (p patrol) judge(ctx context.Context, cards []card) error {
 	id := *p.Store.Identity()
 	for _, c := range cards {
-		switch {
-		case supersedes(c, id) && established(c, cards):
-			return p.yieldTo(c)
-		case switchedWithout(c, id):
-			return raftnode.ErrRemoved
+		var why error
+		switch kin := kinOf(c, id); {
+		case kin == successor && established(c, cards):
+			why = p.yieldTo(c)
+		case kin == rival:
+			why = p.meetRival(c)
+		case removedMeanwhile(c, id):
+			why = p.Node.Depart(ctx, peer.Address{URL: c.PeerURLs[0]}, c.Members)
+		}
+		if why != nil {
+			return why
 		}
 	}
 	return nil
-}
-
-// supersedes reports whether the card's cluster has taken the place of a disk's. Of two established clusters it holds for at most one.
-func supersedes(c card, id datadir.Identity) bool {
-	ours, theirs := id.Regions.Takeovers, c.Regions.Takeovers
-	switch {
-	case c.Cluster == 0 || c.Promoting || c.Cluster == id.Cluster || id.Regions.Replaced(c.Cluster):
-		return false
-	case c.Regions.Replaced(id.Cluster):
-		return true
-	case !slices.ContainsFunc(ours, func(t state.Takeover) bool { return c.Regions.Replaced(t.Cluster) }):
-		return false
-	}
-	// Both come from one cluster. Of two orders to one region only one gets a majority. Between two regions, the later stands.
-	our, their := ours[len(ours)-1], theirs[len(theirs)-1]
-	return their.At > our.At || their.At != our.At && their.Cluster == our.Cluster && their.Region == our.Region
 }
 
 // established reports whether the card's cluster is known to have had a majority with files. A promotion can fail half way.
@@ -113,8 +116,9 @@ func established(c card, cards []card) bool {
 	return c.Working || c.ReadReplica || isMajority(len(fellows), c.Regions.Primary)
 }
 
-// switchedWithout reports whether a member has missed the switch that removed it. None of the members that it knows is left to say so.
-func switchedWithout(c card, id datadir.Identity) bool {
+// removedMeanwhile reports whether a member has missed its removal.
+// After a switch, no member that it knows is left to say so.
+func removedMeanwhile(c card, id datadir.Identity) bool {
 	return !id.ReadReplica && c.Cluster == id.Cluster && c.Working && c.Regions.Serial > id.Regions.Serial && !c.Regions.Switching &&
 		c.Applied >= id.Since && !state.Lists(c.Members, id.Member)
 }

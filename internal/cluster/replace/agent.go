@@ -78,6 +78,8 @@ type Agent struct {
 	// silent has the members that this one does not hear, and heard says when it last did hear each.
 	silent silences
 	heard  map[uint64]time.Time
+
+	progress progress
 	// refusal is why a spare's change of members was refused at refusedAt.
 	refusal   string
 	refusedAt time.Time

@@ -18,6 +18,8 @@ type member struct {
 	raftnode.Standing
 	// silent is for how long no member has heard it.
 	silent time.Duration
+	// stalled is for how long a learner that is not ready to vote has saved nothing new.
+	stalled time.Duration
 }
 
 // unstarted reports whether an operator has added the member, and has yet to start a replica for it.
@@ -30,6 +32,8 @@ type situation struct {
 	region string
 	// obstacle says why the cluster can replace nobody just now, if it cannot.
 	obstacle string
+	// tried names the heirs that the replacement under way has had, the latest last.
+	tried []string
 }
 
 // An action is a step of a replacement, as the log and the metrics name it.
@@ -136,9 +140,14 @@ type choice struct {
 }
 
 // choose returns the best choice among these spares, if one may act now.
+// Those that have failed as heirs take turns after all others, since nothing says why they have.
 func (s situation) choose(spares []offer) (best choice, ok bool) {
 	var choices []choice
+	_, heir, underWay := s.underWay()
 	for _, spare := range spares {
+		if underWay && spare.Name == heir.Name { // it has the place, and keeps trying to take it
+			continue
+		}
 		for _, old := range s.lost() {
 			if s.judgeFor(spare, old).State == spareChosen {
 				choices = append(choices, choice{spare, old})
@@ -149,7 +158,9 @@ func (s situation) choose(spares []offer) (best choice, ok bool) {
 		return best, false
 	}
 	return slices.MinFunc(choices, func(a, b choice) int {
-		return cmp.Or(cmp.Compare(s.crowding(a), s.crowding(b)), cmp.Compare(a.spare.Name, b.spare.Name))
+		return cmp.Or(
+			cmp.Compare(slices.Index(s.tried, a.spare.Name), slices.Index(s.tried, b.spare.Name)),
+			cmp.Compare(s.crowding(a), s.crowding(b)), cmp.Compare(a.spare.Name, b.spare.Name))
 	}), true
 }
 
@@ -221,10 +232,11 @@ func (s situation) judgeFor(spare offer, old member) verdict {
 	return verdict{spareChosen, fmt.Sprintf("it can take the place of %q", old.Name)}
 }
 
-// otherChange names a change of voters that must end first, or returns "". A learner that is lost too holds nothing up.
+// otherChange names a change of voters that must end first, or returns "". A learner that is lost too, or has stalled
+// for as long, holds nothing up.
 func (s situation) otherChange(spare offer, old member) string {
 	for _, m := range s.members {
-		lost := m.silent >= spare.After
+		lost := max(m.silent, m.stalled) >= spare.After
 		switch {
 		case m.Replaces != 0 && (m.Replaces != old.ID || !m.Learner || !lost):
 			return fmt.Sprintf("%q is taking a voter's place", m.Name)

@@ -18,7 +18,9 @@ import (
 func (a *Agent) runMember(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: complaintInterval}
 	for interval, looked := idleInterval, time.Now(); wait.Beat(ctx, interval); {
-		confirmed := a.countSilence(ctx, min(time.Since(looked), longestTick))
+		elapsed := min(time.Since(looked), longestTick)
+		confirmed := a.countSilence(ctx, elapsed)
+		a.noteProgress(elapsed)
 		looked, interval = time.Now(), idleInterval
 		now := a.situation()
 		if _, _, underWay := now.underWay(); underWay {
@@ -44,8 +46,9 @@ func (a *Agent) situation() situation {
 		if !m.Heard {
 			silent = a.silent[m.ID]
 		}
-		now.members = append(now.members, member{m, silent})
+		now.members = append(now.members, member{m, silent, a.progress.stalls[m.ID].lasts})
 	}
+	now.tried = a.progress.tried
 	return now
 }
 

@@ -127,13 +127,16 @@ func (s *Switch) Conclude(cause error) error {
 		own = id.Members[i]
 	}
 	wasHeir := len(own.Formerly) > 0
+	follows := succeeded || removed && (s.Region != "" || id.Reassigned || wasHeir)
+	keeps := succeeded || wasHeir && !own.Learner || errors.Is(cause, raftnode.ErrSoleCopy)
 	switch consent := s.admission.Load(); {
-	case (succeeded || removed && wasHeir && !own.Learner && s.Region == "") && !s.retiring.Load():
+	case follows && keeps && !s.retiring.Load():
 		// A read replica drops what it does not know to be committed, and this disk may be the last that has a write.
 		successor := s.BlankReadReplica(id.Cluster, id.Members)
+		successor.Regions = id.Regions
 		reason := "this voter has been replaced or removed, so it goes on as a read replica"
 		return &store.Doubt{Reason: reason, Witness: true, Successor: &successor}
-	case succeeded, removed && (s.Region != "" || id.Reassigned || wasHeir):
+	case follows:
 		s.Logger.Info("this member has been removed, and becomes a read replica")
 		return cmp.Or(s.BecomeReadReplica(disk), join.ErrNewRole)
 	case cause == nil && consent != nil:

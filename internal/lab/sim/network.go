@@ -44,6 +44,7 @@ type network struct {
 type wire struct {
 	cluster.Link
 	loss     float64 // the share of packets that are lost
+	noDials  bool    // a firewall lets only the other end open connections
 	cutSince time.Time
 	freeAt   time.Time // when it has sent all that it was given
 }
@@ -196,7 +197,7 @@ func (s sockets) sendSYN(to netip.AddrPort) (roundTrip time.Duration, answered b
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	here, there := s.process.machine, s.owners[to.Addr()]
-	if there == nil || !here.isClient && (there.dark || there.firewalled) ||
+	if there == nil || !here.isClient && (there.dark || there.firewalled) || s.wire(here, there).noDials ||
 		s.wire(here, there).Cut == cluster.BlackHole || s.wire(there, here).Cut == cluster.BlackHole {
 		return 0, false
 	}

@@ -455,23 +455,39 @@ func keptDisks(machines []*machine) (counts []int) {
 	return counts
 }
 
-// splitInSwitch parts the regions in the middle of a switch, and forces each that is left with no leader. The last of those must stand.
+// splitInSwitch parts the regions in the middle of a switch, and forces each that is left with no leader.
 func (t *twoRegions) splitInSwitch() {
 	kept := t.writeEverywhere()
 	t.promote()
 	t.pause(t.switchTime())
 	t.link(cluster.Link{Cut: cluster.BlackHole})
 	time.Sleep(foundingTime)
-	sites, saved := []site{t.primary, t.standby}, kept
+	sites, saved, forced := []site{t.primary, t.standby}, kept, map[int]marker{}
 	for _, i := range t.random.Perm(len(sites)) {
 		if s := sites[i]; !slices.ContainsFunc(s.machines, func(m *machine) bool { return tryPut(t.ctx, m, callTimeout) == nil }) {
 			t.tell("force-in-switch")
 			t.force(s, s.machines)
 			saved, t.primary, t.standby = t.requireTakeover(s.machines[0], kept, saved.revision), s, sites[1-i]
+			forced[i] = saved
 		}
 	}
 	t.link(cluster.Link{Delay: betweenRegions})
 	time.Sleep(yieldTime)
+	if i := t.random.IntN(len(sites)); len(forced) == len(sites) {
+		saved, t.primary, t.standby = forced[i], sites[i], sites[1-i]
+		t.chooseRegion(saved)
+	}
 	t.watchFor(2*time.Second, saved, t.machines...)
 	t.awaitRest()
+}
+
+// chooseRegion requires two regions that were both forced to have stopped.
+// It then chooses the primary, which has this write.
+func (t *twoRegions) chooseRegion(saved marker) {
+	t.tell("choose-region")
+	if t.watchFor(time.Second, saved, t.machines...) {
+		t.must(errors.New("one of two promoted regions serves, though nobody has chosen it"))
+	}
+	t.awaitConflict(t.machines...)
+	t.choose(t.primary.machines[0], saved, t.machines...)
 }

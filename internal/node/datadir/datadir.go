@@ -110,9 +110,12 @@ func (d *Dir) SetAside() error {
 	return move(d.Live(), to)
 }
 
-// Replace is SetAside, and the next disk starts with this identity. After a
-// crash, Open finds that both have happened or neither.
+// Replace is SetAside, and the next disk starts with this identity, and keeps a role that was assigned.
+// After a crash, Open finds that both have happened or neither.
 func (d *Dir) Replace(successor Identity) error {
+	if live, err := d.Live().Identity(); err == nil && successor.Seed == nil && live.ReadReplica == successor.ReadReplica {
+		successor.Reassigned = successor.Reassigned || live.Reassigned
+	}
 	if err := vfs.Mkdir("rejoin.create", string(d.next())); err != nil {
 		return err
 	}

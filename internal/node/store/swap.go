@@ -153,13 +153,13 @@ func (s *Store) Overtake(ctx context.Context, file *backend.Staged, origin uint6
 func (s *Store) AlignLog() error {
 	mark := s.Backend.Flushed()
 	logged := s.loggedBoundaries(mark)
-	// A read replica's log has only committed entries. One that was a member may have others.
-	unsure := s.Identity().WasMember && s.LastIndex() > max(s.Log.HardState().GetCommit(), mark.Index)
-	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term || unsure {
+	if term, err := s.Log.Term(mark.Index); err != nil || term != mark.Term {
 		s.history.unsaved.Store(true)
 		if err := s.Log.Reset(mark.Index, mark.Term); err != nil {
 			return err
 		}
+	} else if err := s.dropUncommitted(mark); err != nil {
+		return err
 	}
 	stored := s.Log.HardState()
 	term, vote := stored.GetTerm(), stored.GetVote()
@@ -169,6 +169,24 @@ func (s *Store) AlignLog() error {
 	commit := min(max(stored.GetCommit(), mark.Index), s.LastIndex())
 	s.Log.Append(nil, &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit})
 	return s.loadHistory(logged)
+}
+
+// dropUncommitted is for a member that has become a read replica, whose log may have only committed entries.
+func (s *Store) dropUncommitted(file backend.Mark) error {
+	commit := max(s.Log.HardState().GetCommit(), file.Index)
+	if !s.Identity().WasMember || s.LastIndex() <= commit {
+		return nil
+	}
+	s.history.unsaved.Store(true)
+	if commit == file.Index {
+		return s.Log.Reset(file.Index, file.Term)
+	}
+	last, err := s.Log.Entries(commit, commit+1, 0)
+	if err != nil {
+		return err
+	}
+	s.Log.Append(last, nil) // in place of itself and all that follow
+	return s.Log.Sync()
 }
 
 // SyncLog makes everything appended so far durable, waiting out a full disk.

@@ -49,3 +49,6 @@
 | [original-majority-yields-to-a-revived-log](original-majority-yields-to-a-revived-log.md) | The original majority gave way to one that had revived the end of a log | replaced |
 | [stray-learner-stops-a-sound-majority](stray-learner-stops-a-sound-majority.md) | A reverted first voter's learner stopped a sound majority | replaced |
 | [quarantined-disk-is-compared-too-late](quarantined-disk-is-compared-too-late.md) | A replica rejoined a false history, and answered before its quarantined disk was compared | fixed |
+| [replaced-voter-beside-a-standby-loses-its-disk](replaced-voter-beside-a-standby-loses-its-disk.md) | Beside a standby, a replaced voter erased the last copy of writes | fixed |
+| [old-primary-ignores-the-standbys-heirs](old-primary-ignores-the-standbys-heirs.md) | An old primary served on once the promoted region's voters had been replaced | fixed |
+| [clock-chooses-between-forced-regions](clock-chooses-between-forced-regions.md) | A clock chose between two regions that were both promoted by force | fixed |

@@ -44,3 +44,5 @@
 | [hung-voter-passes-readyz](hung-voter-passes-readyz.md) | A voter with a hung disk passed `/readyz` | fixed |
 | [hand-over-while-most-disks-hang](hand-over-while-most-disks-hang.md) | A leader handed over while no vote could be synced | fixed |
 | [stopping-leader-is-elected-again](stopping-leader-is-elected-again.md) | A leader that was stopping was elected again | fixed |
+| [failing-spare-is-chosen-for-ever](failing-spare-is-chosen-for-ever.md) | A spare that could not take a place was chosen again and again | fixed |
+| [spare-with-a-hung-disk-blocks-the-other-spares](spare-with-a-hung-disk-blocks-the-other-spares.md) | A spare whose disk hung as a learner blocked every other spare | fixed |

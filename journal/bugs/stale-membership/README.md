@@ -24,3 +24,9 @@
 | [voters-on-rotated-volumes-stay-down](voters-on-rotated-volumes-stay-down.md) | Voters on rotated volumes stayed down | fixed |
 | [waiting-voter-is-shown-as-a-learner](waiting-voter-is-shown-as-a-learner.md) | A voter that waited for a majority was shown as a learner | fixed |
 | [reverted-voters-forget-their-standby](reverted-voters-forget-their-standby.md) | Reverted voters of an old primary served beside the new one | fixed |
+| [replaced-voter-leaves-before-a-majority-knows](replaced-voter-leaves-before-a-majority-knows.md) | A replaced voter left before a majority had saved its removal | fixed |
+| [power-cut-in-a-replacement-waits-for-a-running-heir](power-cut-in-a-replacement-waits-for-a-running-heir.md) | After a power cut in a replacement, the voters waited for an heir that was running | fixed |
+| [emptied-standby-finds-only-replaced-voters](emptied-standby-finds-only-replaced-voters.md) | A standby's replica stayed out on an empty disk once the voters had been replaced | fixed |
+| [reader-misses-a-restore-once-spares-have-voted](reader-misses-a-restore-once-spares-have-voted.md) | Read replicas missed a restore once spares had become most of the voters | fixed |
+| [forced-promotion-in-a-replacement-leaves-four-voters](forced-promotion-in-a-replacement-leaves-four-voters.md) | A forced promotion during a replacement left the region with four voters | fixed |
+| [emptied-heir-is-ready-without-its-vote](emptied-heir-is-ready-without-its-vote.md) | A voter that came by a replacement was ready on an empty disk, with no vote | fixed |

@@ -42,7 +42,7 @@ It is `accept`, run by each replica on itself, so the choice of the best disk an
 - **Two orders with different founders.** With five replicas, {a, b, c} and then {c, d, e} could each get two of their three. So absent replicas count as voters of the new cluster, and a disk joins only one.
 - **A crash while accepting.** `accept` first disowns the disk, which a restart would set aside. The pledge stays in the identity until the seed is whole.
 - **Rights with no leader.** A login goes through the log. The call carries the password, which is checked against the replica's own file. A blank file would let anybody in, so it refuses.
-- **Both regions forced in a switch.** The later order stands. "The one that has a leader stands" lost: two elections at one moment would make both yield.
+- **Both regions forced in a switch.** The later order stands. "The one that has a leader stands" lost: two elections at one moment would make both yield. Since then [an operator chooses](../../bugs/forked-history/clock-chooses-between-forced-regions.md).
 
 ## Yielding
 

@@ -48,6 +48,8 @@ type Card struct {
 	History        []byte                 `protobuf:"bytes,19,opt,name=history,proto3" json:"history,omitempty"`
 	Milestone      []byte                 `protobuf:"bytes,20,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	Kinship        string                 `protobuf:"bytes,21,opt,name=kinship,proto3" json:"kinship,omitempty"`
+	LineageName    *ClusterName           `protobuf:"bytes,22,opt,name=lineage_name,json=lineageName,proto3" json:"lineage_name,omitempty"`
+	Replaces       []*ClusterName         `protobuf:"bytes,23,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -227,6 +229,20 @@ func (x *Card) GetKinship() string {
 		return x.Kinship
 	}
 	return ""
+}
+
+func (x *Card) GetLineageName() *ClusterName {
+	if x != nil {
+		return x.LineageName
+	}
+	return nil
+}
+
+func (x *Card) GetReplaces() []*ClusterName {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 // Promotion is the body of CallPledge.
@@ -424,6 +440,7 @@ type Takeover struct {
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	AtUnixMicros  int64                  `protobuf:"varint,3,opt,name=at_unix_micros,json=atUnixMicros,proto3" json:"at_unix_micros,omitempty"`
 	Kept          int64                  `protobuf:"varint,4,opt,name=kept,proto3" json:"kept,omitempty"`
+	PeerUrls      []string               `protobuf:"bytes,5,rep,name=peer_urls,json=peerUrls,proto3" json:"peer_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,11 +503,70 @@ func (x *Takeover) GetKept() int64 {
 	return 0
 }
 
+func (x *Takeover) GetPeerUrls() []string {
+	if x != nil {
+		return x.PeerUrls
+	}
+	return nil
+}
+
+type ClusterName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Choice        uint64                 `protobuf:"fixed64,2,opt,name=choice,proto3" json:"choice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterName) Reset() {
+	*x = ClusterName{}
+	mi := &file_internal_cluster_region_regionpb_region_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterName) ProtoMessage() {}
+
+func (x *ClusterName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_region_regionpb_region_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterName.ProtoReflect.Descriptor instead.
+func (*ClusterName) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_region_regionpb_region_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClusterName) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *ClusterName) GetChoice() uint64 {
+	if x != nil {
+		return x.Choice
+	}
+	return 0
+}
+
 var File_internal_cluster_region_regionpb_region_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\n" +
-	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\x87\x05\n" +
+	"-internal/cluster/region/regionpb/region.proto\x12\x0fswapline.region\x1a&internal/cluster/memberpb/member.proto\"\x82\x06\n" +
 	"\x04Card\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1b\n" +
@@ -514,7 +590,9 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"owner_urls\x18\x12 \x03(\tR\townerUrls\x12\x18\n" +
 	"\ahistory\x18\x13 \x01(\fR\ahistory\x12\x1c\n" +
 	"\tmilestone\x18\x14 \x01(\fR\tmilestone\x12\x18\n" +
-	"\akinship\x18\x15 \x01(\tR\akinship\"\x8c\x01\n" +
+	"\akinship\x18\x15 \x01(\tR\akinship\x12?\n" +
+	"\flineage_name\x18\x16 \x01(\v2\x1c.swapline.region.ClusterNameR\vlineageName\x128\n" +
+	"\breplaces\x18\x17 \x03(\v2\x1c.swapline.region.ClusterNameR\breplaces\"\x8c\x01\n" +
 	"\tPromotion\x122\n" +
 	"\aregions\x18\x01 \x01(\v2\x18.swapline.region.RegionsR\aregions\x123\n" +
 	"\bfounders\x18\x02 \x03(\v2\x17.swapline.member.MemberR\bfounders\x12\x16\n" +
@@ -527,12 +605,16 @@ const file_internal_cluster_region_regionpb_region_proto_rawDesc = "" +
 	"\ttakeovers\x18\x05 \x03(\v2\x19.swapline.region.TakeoverR\ttakeovers\"Q\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\breplicas\x18\x02 \x03(\v2\x17.swapline.member.MemberR\breplicas\"v\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.swapline.member.MemberR\breplicas\"\x93\x01\n" +
 	"\bTakeover\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12$\n" +
 	"\x0eat_unix_micros\x18\x03 \x01(\x03R\fatUnixMicros\x12\x12\n" +
-	"\x04kept\x18\x04 \x01(\x03R\x04keptB?Z=github.com/swapline/swapline/internal/cluster/region/regionpbb\x06proto3"
+	"\x04kept\x18\x04 \x01(\x03R\x04kept\x12\x1b\n" +
+	"\tpeer_urls\x18\x05 \x03(\tR\bpeerUrls\"?\n" +
+	"\vClusterName\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
+	"\x06choice\x18\x02 \x01(\x06R\x06choiceB?Z=github.com/swapline/swapline/internal/cluster/region/regionpbb\x06proto3"
 
 var (
 	file_internal_cluster_region_regionpb_region_proto_rawDescOnce sync.Once
@@ -546,29 +628,32 @@ func file_internal_cluster_region_regionpb_region_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_region_regionpb_region_proto_rawDescData
 }
 
-var file_internal_cluster_region_regionpb_region_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_cluster_region_regionpb_region_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_cluster_region_regionpb_region_proto_goTypes = []any{
 	(*Card)(nil),            // 0: swapline.region.Card
 	(*Promotion)(nil),       // 1: swapline.region.Promotion
 	(*Regions)(nil),         // 2: swapline.region.Regions
 	(*Region)(nil),          // 3: swapline.region.Region
 	(*Takeover)(nil),        // 4: swapline.region.Takeover
-	(*memberpb.Member)(nil), // 5: swapline.member.Member
+	(*ClusterName)(nil),     // 5: swapline.region.ClusterName
+	(*memberpb.Member)(nil), // 6: swapline.member.Member
 }
 var file_internal_cluster_region_regionpb_region_proto_depIdxs = []int32{
-	2, // 0: swapline.region.Card.regions:type_name -> swapline.region.Regions
-	5, // 1: swapline.region.Card.members:type_name -> swapline.member.Member
-	2, // 2: swapline.region.Promotion.regions:type_name -> swapline.region.Regions
-	5, // 3: swapline.region.Promotion.founders:type_name -> swapline.member.Member
-	3, // 4: swapline.region.Regions.primary:type_name -> swapline.region.Region
-	3, // 5: swapline.region.Regions.standby:type_name -> swapline.region.Region
-	4, // 6: swapline.region.Regions.takeovers:type_name -> swapline.region.Takeover
-	5, // 7: swapline.region.Region.replicas:type_name -> swapline.member.Member
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: swapline.region.Card.regions:type_name -> swapline.region.Regions
+	6,  // 1: swapline.region.Card.members:type_name -> swapline.member.Member
+	5,  // 2: swapline.region.Card.lineage_name:type_name -> swapline.region.ClusterName
+	5,  // 3: swapline.region.Card.replaces:type_name -> swapline.region.ClusterName
+	2,  // 4: swapline.region.Promotion.regions:type_name -> swapline.region.Regions
+	6,  // 5: swapline.region.Promotion.founders:type_name -> swapline.member.Member
+	3,  // 6: swapline.region.Regions.primary:type_name -> swapline.region.Region
+	3,  // 7: swapline.region.Regions.standby:type_name -> swapline.region.Region
+	4,  // 8: swapline.region.Regions.takeovers:type_name -> swapline.region.Takeover
+	6,  // 9: swapline.region.Region.replicas:type_name -> swapline.member.Member
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_region_regionpb_region_proto_init() }
@@ -582,7 +667,7 @@ func file_internal_cluster_region_regionpb_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_region_regionpb_region_proto_rawDesc), len(file_internal_cluster_region_regionpb_region_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
