@@ -142,7 +142,7 @@ func (s watchSink) Offer(responses []watch.Response) (sent int) {
 func (s watchSink) AwaitSent() { s.call.AwaitSent() }
 
 func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
-	if size := watch.SizeOf(events); size > copiedEvents {
+	if size := watch.SizeOf(events); size > s.copyRoom() {
 		if err := s.Begin(response, size); err != nil {
 			return err
 		}
@@ -156,6 +156,8 @@ func (s watchSink) Send(response *pb.WatchResponse, events [][]byte) error {
 	}
 	return s.call.SendMsg(response)
 }
+
+func (s watchSink) copyRoom() int { return min(copiedEvents, s.call.CopyRoom()) }
 
 func (s watchSink) Begin(response *pb.WatchResponse, size int) error {
 	s.server.sign(response.Header)
@@ -173,8 +175,8 @@ func (s watchSink) Begin(response *pb.WatchResponse, size int) error {
 func (s watchSink) SendPart(events [][]byte) error {
 	var gathered []byte
 	for len(events) > 0 {
-		part, n := events[0], 1
-		for bytes := len(part); n < len(events) && bytes+len(events[n]) <= copiedEvents; n++ {
+		part, n, room, send := events[0], 1, s.copyRoom(), s.call.SendSharedPart
+		for bytes := len(part); n < len(events) && bytes+len(events[n]) <= room; n++ {
 			bytes += len(events[n])
 		}
 		if n > 1 {
@@ -182,10 +184,10 @@ func (s watchSink) SendPart(events [][]byte) error {
 			for _, run := range events[:n] {
 				gathered = append(gathered, run...)
 			}
-			part = gathered
+			part, send = gathered, s.call.SendPart
 		}
 		for piece := range slices.Chunk(part, eventsPart) {
-			if err := s.call.SendPart(piece); err != nil {
+			if err := send(piece); err != nil {
 				return err
 			}
 		}

@@ -94,6 +94,7 @@ type conn struct {
 
 	// Memory.
 	streamBytes int  // the sum of the streams' charges
+	eventBytes  int  // the part of that which is for streams that offer their messages
 	headerBytes int  // the part of it that is metadata, which never moves
 	charged     int  // this connection's queues, as its account has them
 	moved       int  // message bytes in and out since the last sweep
@@ -176,6 +177,10 @@ func (c *conn) queued() int {
 func (c *conn) affords(bytes int) bool {
 	return c.account.Affords(int64(c.queued() - c.charged + bytes))
 }
+
+// affordsCall is affords for anything but events. Those wait for the link through no fault of the client's,
+// so they must not cost it its keep-alives and reads.
+func (c *conn) affordsCall(bytes int) bool { return c.affords(bytes - c.eventBytes) }
 
 // fairTurns let a client move minProgress, even through the least of usual windows.
 const fairTurns = 8

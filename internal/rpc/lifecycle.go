@@ -33,7 +33,7 @@ func (c *conn) open(block headerBlock, fields []hpack.HeaderField) {
 		}
 		return
 	}
-	short := !c.affords(0)
+	short := !c.affordsCall(0)
 	if c.streams.count >= maxConnStreams || short && (!md.grpc || !c.server.isWrite(r.path)) {
 		c.server.metrics.shed.Inc()
 		c.writeReset(block.stream, http2.ErrCodeRefusedStream)

@@ -21,13 +21,31 @@ func (s *Stream) Offer() Offer {
 	c := s.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !s.offers {
+		s.offers, c.eventBytes = true, c.eventBytes+s.charge
+	}
 	o := Offer{stream: s}
 	if !s.ended && len(s.unsent) == 0 && len(c.waiting) == 0 && c.hasRoom() {
-		if o.room = min(s.window, c.window, writeSize); !c.affords(o.room) { // the kernel may not take it
+		if o.room = min(s.window, c.window, c.copyRoom()); !c.affords(o.room) { // the kernel may not take it
 			o.room = min(o.room, memory.Allowance)
 		}
 	}
 	return o
+}
+
+// leastCopy keeps a crowd's copies small, and still lets a few events share a turn on the link.
+const leastCopy = 4 << 10
+
+// CopyRoom returns how many bytes of shared events are worth copying for one write.
+// The rest should be sent as they are, through [Stream.SendSharedPart].
+func (s *Stream) CopyRoom() int { return s.conn.copyRoom() }
+
+// copyRoom shrinks as the pool fills, if the copy may have to wait for the link. It needs no lock.
+func (c *conn) copyRoom() int {
+	if links := c.server.links; !c.usesLink || !links.large.HasLine() && !links.small.HasLine() {
+		return writeSize
+	}
+	return c.server.opts.Memory.Portion(leastCopy, writeSize)
 }
 
 // AwaitSent returns once the stream has nothing queued, or has ended.

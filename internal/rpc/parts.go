@@ -8,7 +8,8 @@ import (
 )
 
 // oversizeToken is what an oversize message counts for on its connection: enough to be noticed if it stalls.
-const oversizeToken = 1 << 20
+// sharedToken is the same for a part that is paid for elsewhere.
+const oversizeToken, sharedToken = 1 << 20, 256
 
 var errWrongSize = status.Error(codes.Internal, "rpc: the parts of a message add up to more than its size")
 
@@ -37,7 +38,12 @@ func (s *Stream) BeginMessage(size int, head []byte) error {
 
 // SendPart sends more of the message that was begun, and waits until it has
 // left. The stream may keep part only after an error.
-func (s *Stream) SendPart(part []byte) error {
+func (s *Stream) SendPart(part []byte) error { return s.sendPart(part, cap(part)) }
+
+// SendSharedPart is SendPart for bytes that the caller has paid for, and that many streams may be sending.
+func (s *Stream) SendSharedPart(part []byte) error { return s.sendPart(part, sharedToken) }
+
+func (s *Stream) sendPart(part []byte, mostCharge int) error {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	if s.awaitSent(); len(part) > s.partsDue {
@@ -47,7 +53,8 @@ func (s *Stream) SendPart(part []byte) error {
 		return s.endError()
 	}
 	s.partsDue -= len(part)
-	s.queue(s.writeSome(part))
+	rest := s.writeSome(part)
+	s.queue(rest, min(cap(rest), mostCharge))
 	s.settleClaim()
 	s.conn.settle() // waiting lets go of the lock without that
 	if s.awaitSent(); s.ended {

@@ -37,6 +37,7 @@ type pipe struct {
 	partsDue               int          // bytes of the message that was begun
 
 	admitted    bool // a handler has it
+	offers      bool // it has made an [Offer], so its output is events
 	inputEnded  bool
 	sawEOF      bool // the handler knows that
 	headersSent bool
@@ -117,7 +118,7 @@ func (p *pipe) write(b *buffer) {
 	if len(rest) > 0 && b.pooled() {
 		rest = bytes.Clone(rest)
 	}
-	p.queue(rest)
+	p.queue(rest, cap(rest))
 	b.release()
 }
 
@@ -145,12 +146,12 @@ func (p *pipe) writeData(data []byte) int {
 	return n
 }
 
-// queue keeps data until it has been written.
-func (p *pipe) queue(data []byte) {
+// queue keeps data until it has been written, and charges so many bytes for it.
+func (p *pipe) queue(data []byte, charge int) {
 	if len(data) == 0 {
 		return
 	}
-	p.unsent, p.unsentSize = data, cap(data)
+	p.unsent, p.unsentSize = data, charge
 	p.recharge()
 	p.joinQueue()
 	p.wakeLocalCaller()
@@ -200,6 +201,9 @@ func (p *pipe) recharge() {
 		}
 	}
 	p.conn.streamBytes += charge - p.charge
+	if p.offers {
+		p.conn.eventBytes += charge - p.charge
+	}
 	p.charge = charge
 }
 

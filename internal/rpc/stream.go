@@ -187,9 +187,9 @@ func (s *Stream) IfReplyIsDropped(err error) {
 func (s *Stream) payToQueue(size int) (err error) {
 	c := s.conn
 	switch unary := s.method != nil && !s.streaming(); {
-	case unary && !s.claim.TryGrow(int64(size)) && !c.affords(size):
+	case unary && !s.claim.TryGrow(int64(size)) && !c.affordsCall(size):
 		err = cmp.Or(s.ifDropped, errReplyDropped)
-	case !unary && c.queued() > memory.Allowance && !c.affords(0):
+	case !unary && c.queued() > memory.Allowance && (s.offers && !c.affords(0) || !c.affordsCall(0)):
 		err = errOverloaded
 	default:
 		return nil

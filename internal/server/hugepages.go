@@ -33,6 +33,11 @@ func hugePagesOnRequest() bool {
 // adviseGrowth has the next bytes by which the heap grows come in huge pages. It takes no memory yet,
 // but costs a collection. Go forgets any advice when it maps more of its heap, so it is made to map that much now.
 func adviseGrowth(bytes int64) {
+	// Go dies if it cannot map them, as under strict overcommit.
+	trial, err := unix.Mmap(-1, 0, 2*int(bytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil || unix.Munmap(trial) != nil {
+		return
+	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	pieces := make([][]byte, bytes/advisedPiece)
 	for i := range pieces {

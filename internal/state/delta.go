@@ -70,6 +70,8 @@ const (
 	itemCreated
 	itemLease
 	itemBucket
+	// itemShared is 1 if the upstream stores the value as a difference, which shows that it may be compared with the last.
+	itemShared
 )
 
 var errBadDelta = errors.New("malformed delta")
@@ -90,7 +92,7 @@ func (h *DeltaHead) Append(b []byte) []byte {
 // An item is a change or a common entry, with its varints by the numbers of their fields.
 type item struct {
 	key, value []byte
-	numbers    [itemBucket + 1]uint64
+	numbers    [itemShared + 1]uint64
 }
 
 func (i *item) append(b []byte, field byte) []byte {
@@ -125,8 +127,11 @@ func (i *item) decode(encoded []byte) error {
 
 func (v *version) appendToDelta(b []byte) []byte {
 	i := item{key: v.key, value: v.value, numbers: [...]uint64{
-		itemRevision: uint64(v.at.revision), itemPlace: uint64(v.at.sub), itemNumber: uint64(v.number), itemCreated: uint64(v.created), itemLease: uint64(v.lease), itemBucket: 0,
+		itemRevision: uint64(v.at.revision), itemPlace: uint64(v.at.sub), itemNumber: uint64(v.number), itemCreated: uint64(v.created), itemLease: uint64(v.lease), itemShared: 0,
 	}}
+	if v.form == recordDifference {
+		i.numbers[itemShared] = 1
+	}
 	return i.append(b, deltaChange)
 }
 
@@ -134,6 +139,7 @@ func (v *version) appendToDelta(b []byte) []byte {
 func (e Event) AppendToDelta(b []byte) []byte {
 	kv := e.Kv
 	v := version{key: kv.Key, value: kv.Value, at: locator{kv.ModRevision, e.Place}, number: kv.Version, created: kv.CreateRevision, lease: kv.Lease}
+	v.form = e.form
 	return v.appendToDelta(b)
 }
 
@@ -176,7 +182,7 @@ func (d *Delta) Apply(b *backend.Batch) (fx Effects, _ error) {
 		return fx, err
 	}
 	fx.EventsFrom, fx.JobChanged = before.Revision+1, d.Job != before.Job
-	last := locator{revision: fx.EventsFrom}
+	w := changeWriter{batch: b, floor: d.Floor, next: locator{revision: fx.EventsFrom}}
 	var i item
 	for f := (schema.Fields{Rest: d.encoded}); err == nil && f.Next(); {
 		if f.Number != deltaChange && f.Number != deltaCommon {
@@ -185,35 +191,31 @@ func (d *Delta) Apply(b *backend.Batch) (fx Effects, _ error) {
 		switch err = i.decode(f.Bytes); {
 		case err != nil:
 		case f.Number == deltaChange:
-			err = d.applyChange(b, &i, &last, &fx)
+			err = d.applyChange(&w, &i, &fx)
 		default:
 			err = applyCommon(b, CommonEntry{backend.Bucket(i.numbers[itemBucket]), bytes.Clone(i.key), bytes.Clone(i.value)}, &fx)
 		}
 	}
+	w.storeBases()
 	if d.Kind != DeltaPiece {
 		d.arrive(b)
 	}
 	return fx, err
 }
 
-// applyChange takes one that is not before next, and moves that on.
-func (d *Delta) applyChange(b *backend.Batch, i *item, next *locator, fx *Effects) error {
+func (d *Delta) applyChange(w *changeWriter, i *item, fx *Effects) error {
 	v := version{
 		key: i.key, value: i.value, at: locator{int64(i.numbers[itemRevision]), uint32(i.numbers[itemPlace])},
 		number: int64(i.numbers[itemNumber]), created: int64(i.numbers[itemCreated]), lease: int64(i.numbers[itemLease]),
 	}
-	if v.at.before(*next) || v.at.revision > d.Revision {
+	if v.at.before(w.next) || v.at.revision > d.Revision {
 		return errBadDelta
 	}
-	*next = locator{v.at.revision, v.at.sub + 1}
-	old, err := keyspaceOf(b).newest(v.key)
-	if err != nil {
-		return err
+	previous, err := w.write(&v, i.numbers[itemShared] != 0)
+	if err == nil && d.Kind <= DeltaLeap {
+		fx.Events = append(fx.Events, newEvent(&v, previous))
 	}
-	if store(b, &old, &v, d.Floor); d.Kind <= DeltaLeap {
-		fx.Events = append(fx.Events, newEvent(&v, old.at))
-	}
-	return nil
+	return err
 }
 
 func applyCommon(b *backend.Batch, e CommonEntry, fx *Effects) (err error) {

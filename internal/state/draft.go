@@ -247,11 +247,7 @@ type newBase struct {
 	record []byte
 }
 
-func (u *update) storeBases() {
-	for _, base := range u.bases {
-		u.batch.Put(schema.RecordBucket, locator{u.revision, base.place}.key(), base.record)
-	}
-}
+func (u *update) storeBases() { storeBases(u.batch, u.revision, u.bases) }
 
 // ApplyShort is the function [ApplyShort], with less left to do if these are the command's drafts.
 func (ds Drafts) ApplyShort(

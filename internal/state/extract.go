@@ -57,7 +57,19 @@ func (x Extract) File(ctx context.Context) error {
 	if err := eachCommon(x.View, func(e CommonEntry) error { return grow(e.AppendToDelta(body)) }); err != nil {
 		return err
 	}
-	if err := x.eachChange(ctx, 0, func(v *version) error { return grow(v.appendToDelta(body)) }); err != nil {
+	var sharing int64 // the last revision with a difference, whose bases must follow all of its changes
+	err = x.eachChange(ctx, 0, func(v *version) error {
+		if v.at.revision != sharing {
+			if err := grow(body); err != nil {
+				return err
+			}
+		}
+		if body = v.appendToDelta(body); v.form == recordDifference {
+			sharing = v.at.revision
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return x.Send(DeltaHead{Milestone: end, Kind: DeltaEndFile}, body)

@@ -20,6 +20,7 @@ type Event struct {
 	undo    *undo
 	// Place orders the events of one revision, in every file. It is zero in one that came from a peer.
 	Place uint32
+	form  recordForm
 }
 
 // An undo gives a put's previous version from the put itself. The applier had that at hand, and it saves two reads.
@@ -49,6 +50,7 @@ func newEvent(v *version, previous locator) Event {
 
 func (e *Event) describe(v *version, previous locator) {
 	e.Type, e.Kv.Value, e.previous, e.Place = mvccpb.Event_PUT, nil, previous, v.at.sub
+	e.form = v.form
 	if v.describe(e.Kv); !v.live() {
 		e.Type = mvccpb.Event_DELETE
 	}

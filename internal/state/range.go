@@ -13,7 +13,8 @@ import (
 
 const (
 	// sortSlack is how many losing candidates a sorted, limited range holds
-	// before it drops them, so that its memory follows the limit.
+	// before it drops them, so that its memory follows the limit. A range with
+	// more candidates than that is long, and has its ties in the order of their keys.
 	sortSlack      = 4096
 	sortSlackBytes = 4 << 20
 )
@@ -59,6 +60,8 @@ type selection struct {
 	more     bool
 	// bytes are in the values that have been loaded, and settled of them were there after the last settle.
 	bytes, settled int
+	// kept and keptBytes also count the versions that have been dropped since.
+	kept, keptBytes int
 }
 
 func (s *selection) keep(v *version) {
@@ -66,6 +69,7 @@ func (s *selection) keep(v *version) {
 		s.block = make([]version, min(len(s.versions)+4, 256))
 	}
 	s.block[0], s.bytes = *v, s.bytes+len(v.value)
+	s.kept, s.keptBytes = s.kept+1, s.keptBytes+len(v.value)
 	s.block[0].links = nil // which may be part of a record that is not wanted
 	s.versions, s.block = append(s.versions, &s.block[0]), s.block[1:]
 }
@@ -76,13 +80,28 @@ func (s *selection) full() bool {
 	return req.Limit > 0 && int64(len(s.versions)) > req.Limit && InKeyOrder(req)
 }
 
+// order leaves the ties of a short range as etcd's sort does. That needs all of them in memory.
+func (s *selection) order() func(a, b *version) int {
+	ascending := sortTargets[s.req.SortTarget]
+	byTarget := ascending
+	if s.req.SortOrder == pb.RangeRequest_DESCEND {
+		byTarget = func(a, b *version) int { return ascending(b, a) }
+	}
+	if s.kept <= sortSlack && s.keptBytes <= sortSlackBytes {
+		return byTarget
+	}
+	return func(a, b *version) int {
+		if order := byTarget(a, b); order != 0 {
+			return order
+		}
+		return bytes.Compare(a.key, b.key)
+	}
+}
+
 // settle sorts the selection and cuts it to the limit.
 func (s *selection) settle() {
-	compare := sortTargets[s.req.SortTarget]
-	if s.req.SortOrder == pb.RangeRequest_DESCEND {
-		slices.SortFunc(s.versions, func(a, b *version) int { return compare(b, a) })
-	} else if s.req.SortTarget != pb.RangeRequest_KEY {
-		slices.SortFunc(s.versions, compare)
+	if !InKeyOrder(s.req) {
+		slices.SortFunc(s.versions, s.order())
 	}
 	if s.req.Limit > 0 && int64(len(s.versions)) > s.req.Limit {
 		for _, loser := range s.versions[s.req.Limit:] {

@@ -1,13 +1,10 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // etcd sorts all keys and then cuts, so its answer with a limit begins the one without.
@@ -18,12 +15,7 @@ func TestALimitChangesNoOrderAmongTheTiesOfALongSortedRange(t *testing.T) {
 	request := &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), SortTarget: pb.RangeRequest_VALUE, SortOrder: pb.RangeRequest_DESCEND}
 	all := n.get(request).Kvs
 	request.Limit = limit
-	var fault error
 	for i, kv := range n.get(request).Kvs {
-		same(t, "the value by which it is sorted", string(kv.Value), string(all[i].Value))
-		if !bytes.Equal(kv.Key, all[i].Key) {
-			fault = fmt.Errorf("key %d is %s with a limit, and %s without", i, kv.Key, all[i].Key)
-		}
+		same(t, "the key with a limit", string(kv.Key), string(all[i].Key))
 	}
-	knownbug.Fails(t, fault)
 }

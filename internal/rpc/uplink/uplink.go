@@ -15,6 +15,7 @@ package uplink
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -68,6 +69,8 @@ type Link struct {
 	ackDelay time.Duration // which the other end may add
 	probes   []probe       // unacknowledged; only the watching goroutine uses them
 
+	hasLine atomic.Bool // whether any is waiting
+
 	mu        sync.Mutex
 	window    window
 	sent      []sentWrite // not known to be past the link, the oldest first
@@ -98,10 +101,14 @@ func (l *Link) Admit(w Write, waiter Waiter) bool {
 		return true
 	}
 	l.waiting = append(l.waiting, &waitingWrite{waiter, w.Bytes, time.Now(), firstProbe})
+	l.hasLine.Store(true)
 	l.promised += w.Bytes
 	l.beginWatching()
 	return false
 }
+
+// HasLine reports whether writes are waiting for their turns.
+func (l *Link) HasLine() bool { return l.hasLine.Load() }
 
 // Note counts a write that is made in a turn.
 func (l *Link) Note(w Write) {
@@ -185,6 +192,7 @@ func (l *Link) look() {
 		l.turns += next.bytes
 		go l.giveTurn(next) // one goroutine could not fill a fast link
 	}
+	l.hasLine.Store(len(l.waiting) > 0)
 }
 
 func (l *Link) giveTurn(w *waitingWrite) {

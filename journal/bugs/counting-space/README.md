@@ -17,3 +17,4 @@
 | [space-alarm-stays-after-deleting-everything](space-alarm-stays-after-deleting-everything.md) | Deleting under the space alarm raised the bytes in use | fixed |
 | [space-alarm-stays-on-an-empty-store](space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted | fixed |
 | [file-once-did-not-shrink-in-time](file-once-did-not-shrink-in-time.md) | A file once did not shrink within 30 s | fixed |
+| [partial-replica-outgrows-the-quota](partial-replica-outgrows-the-quota.md) | A partial replica's file ignored the quota, and filled its disk | fixed |

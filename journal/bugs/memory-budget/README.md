@@ -33,9 +33,11 @@
 | [outside-watchers-each-hold-a-large-revision](outside-watchers-each-hold-a-large-revision.md) | Watchers outside a partial replica's prefixes each held a large revision | fixed |
 | [replies-in-a-moving-line-are-dropped](replies-in-a-moving-line-are-dropped.md) | Replies to a flood of writes were dropped though their line was moving | fixed |
 | [lists-of-a-partial-file-are-not-charged](lists-of-a-partial-file-are-not-charged.md) | The list of a partial file's changes was outside the budget, and files passed their limit | fixed |
-| [limit-changes-the-order-of-ties](limit-changes-the-order-of-ties.md) | A limit changes the order of ties in a long sorted range | open |
+| [limit-changes-the-order-of-ties](limit-changes-the-order-of-ties.md) | A limit changes the order of ties in a long sorted range | fixed |
 | [small-read-refused-beside-large-puts](small-read-refused-beside-large-puts.md) | A small read failed beside its client's large puts | fixed |
 | [late-sweep-takes-a-reader-for-stalled](late-sweep-takes-a-reader-for-stalled.md) | After a late sweep, a steady reader was taken for stalled | fixed |
 | [small-request-of-many-messages](small-request-of-many-messages.md) | A small request that decoded to many messages escaped the budget | fixed |
 | [a-look-at-a-large-value-takes-its-room](a-look-at-a-large-value-takes-its-room.md) | Each read of a large value took its room once for nothing | fixed |
 | [weighing-a-write-reads-its-values](weighing-a-write-reads-its-values.md) | Weighing a write read each value that it would copy | fixed |
+| [one-large-event-shuts-out-its-watchers](one-large-event-shuts-out-its-watchers.md) | One large event filled the budget, and its watchers' leases ended | fixed |
+| [events-waiting-for-the-link-refuse-writes](events-waiting-for-the-link-refuse-writes.md) | Events that waited for the link used up the budget, and others' writes were refused | fixed |

@@ -35,3 +35,4 @@
 | [blank-clients-from-opens-the-client-port](blank-clients-from-opens-the-client-port.md) | With no entry in `clientsFrom`, the chart opened the client port to everyone | fixed |
 | [scratch-of-an-archives-reader](scratch-of-an-archives-reader.md) | A check of a bucket filled `--scratch`, and SIGHUP left decrypted data there | fixed |
 | [keygen-run-twice](keygen-run-twice.md) | A second run of the manual's `keygen` line emptied the public key | fixed |
+| [fleet-crashes-a-replica-under-an-address-limit](fleet-crashes-a-replica-under-an-address-limit.md) | Under a limit on address space, a replica died as soon as a fleet connected | fixed |
