@@ -59,12 +59,13 @@ func TestAClientIsMovedBeforeItsCertificateExpires(t *testing.T) {
 	}
 }
 
-// progressUntilTheEnd watches a key, calls meanwhile, and returns by how many revisions the stream then advanced.
-func (h harness) progressUntilTheEnd(stream pb.Watch_WatchClient, key string, meanwhile func()) (revisions int64, _ error) {
+// progressUntilTheEnd watches a key, calls then, and returns by how many revisions the stream then advanced.
+func (h harness) progressUntilTheEnd(stream pb.Watch_WatchClient, key string, then func()) (revisions int64, _ error) {
 	create := &pb.WatchCreateRequest{Key: []byte(key), ProgressNotify: true}
-	h.expect("create", stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}), nil)
+	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+	h.expect("create", stream.Send(request), nil)
 	first := must(stream.Recv()).Header.Revision
-	meanwhile()
+	then()
 	for {
 		response, err := stream.Recv()
 		if err != nil {
@@ -83,8 +84,10 @@ func TestABlockThatMayHaveMissedItsNameFails(t *testing.T) {
 		}
 	}
 	root := f.login("root", f.Node(0)).ActiveConnection()
-	for _, rule := range []auth.Rule{{Kind: auth.Blocked, Text: "jwt:m-1\r"}, {Kind: auth.Names, Role: "fleet", Text: "jwt:n-*\r"}} {
-		if _, err := admin.ChangeRule.Call(f.ctx, root, auth.RuleChange{Rule: rule}); status.Code(err) != codes.InvalidArgument {
+	rules := []auth.Rule{{Kind: auth.Blocked, Text: "jwt:m-1\r"}, {Kind: auth.Names, Role: "fleet", Text: "jwt:n-*\r"}}
+	for _, rule := range rules {
+		_, err := admin.ChangeRule.Call(f.ctx, root, auth.RuleChange{Rule: rule})
+		if status.Code(err) != codes.InvalidArgument {
 			t.Errorf("the replica answered %+v with %v", rule, err)
 		}
 	}

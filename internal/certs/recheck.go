@@ -54,7 +54,8 @@ func (c *trackedConn) expectExpiry(expiry time.Time) {
 
 // Track has hangUp called, once and from another goroutine, if the other end's certificate
 // expires, is revoked or loses its authority. Shortly before an expiry it calls retire in the same way, unless that
-// is nil, so that the other end can move to a new connection. The handshake must be just over. A nil Store tracks nothing.
+// is nil, so that the other end can move to a new connection. The handshake must be just over.
+// A nil Store tracks nothing.
 //
 // It returns the verified chains, which the state of a client's connection may lack.
 func (s *Store) Track(conn *tls.Conn, hangUp, retire func()) (chains [][]*x509.Certificate) {
@@ -136,7 +137,7 @@ type openConn struct {
 	trackedConn
 }
 
-// due returns the new connections and those that expire or retire, or all if files have been loaded since the last call.
+// due returns the new connections and those that expire or retire, or all after a reload.
 func (o *openConns) due(reloads uint64) (due []openConn) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -168,7 +169,8 @@ func (o *openConns) noteExpiry(conn *tls.Conn, expiry time.Time) (retires bool) 
 		return false
 	}
 	c.expectExpiry(expiry)
-	if retires = c.retire != nil && time.Now().After(c.due); retires {
+	retires = c.retire != nil && time.Now().After(c.due)
+	if retires {
 		c.retire, c.due = nil, expiry
 	}
 	o.checked[conn], o.firstDue = c, earlier(o.firstDue, c.due)

@@ -26,7 +26,8 @@ func TestFilesReadAlikeHoweverTheyAreSaved(t *testing.T) {
 			own, good, stolen := ca.Issue(t, "server"), ca.Issue(t, "good"), ca.Issue(t, "stolen")
 			files := Files{Authorities: certstest.Bundle(t, ca), Revocations: ca.Revoke(t, stolen)}
 			stolenConfig := stolen.Trusting(ca)
-			for _, path := range []string{own.CertFile, own.KeyFile, good.CertFile, good.KeyFile, files.Authorities, files.Revocations} {
+			paths := []string{own.CertFile, own.KeyFile, good.CertFile, good.KeyFile, files.Authorities, files.Revocations}
+			for _, path := range paths {
 				text, err := os.ReadFile(path)
 				if err != nil || os.WriteFile(path, []byte(save(string(text))), 0o600) != nil {
 					t.Fatal("cannot rewrite", path)
@@ -83,7 +84,7 @@ func TestTheExpiryCountsIssuersAndAuthorities(t *testing.T) {
 	}{
 		"its authority":         {ending.IssueUntil(t, "server", late), []certstest.Pair{root, ending}, soon},
 		"the clients' only one": {lasting, []certstest.Pair{ending}, soon},
-		"one that is replaced":  {lasting, []certstest.Pair{ending, root}, earlier(root.Leaf.NotAfter, lasting.Leaf.NotAfter)},
+		"one that is replaced":  {lasting, []certstest.Pair{ending, root}, root.Leaf.NotAfter},
 	} {
 		if got := open(t, c.own, Files{Authorities: certstest.Bundle(t, c.trusted...)}).Expiry(); !got.Equal(c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

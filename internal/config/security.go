@@ -226,8 +226,8 @@ func (s *Settings) checkPeerPort() error {
 	if len(open) == 0 || s.TrustedCAFile == "" || !s.clientURLs().anyTLS() {
 		return nil
 	}
-	return fmt.Errorf("clients need a certificate, but anyone can connect to %s as a replica, and so read and change every key: "+
-		"use https with --peer-trusted-ca-file, or listen on loopback", open)
+	return fmt.Errorf("clients need a certificate, but anyone can connect to %s as a replica, "+
+		"and so read and change every key: use https with --peer-trusted-ca-file, or listen on loopback", open)
 }
 
 // PeerExposure explains how someone other than a replica could use the peer

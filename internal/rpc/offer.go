@@ -26,7 +26,8 @@ func (s *Stream) Offer() Offer {
 	}
 	o := Offer{stream: s}
 	if !s.ended && len(s.unsent) == 0 && len(c.waiting) == 0 && c.hasRoom() {
-		if o.room = min(s.window, c.window, c.copyRoom()); !c.affords(o.room) { // the kernel may not take it
+		o.room = min(s.window, c.window, c.copyRoom())
+		if !c.affords(o.room) { // the kernel may not take it
 			o.room = min(o.room, memory.Allowance)
 		}
 	}

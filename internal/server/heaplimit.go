@@ -14,7 +14,8 @@ import (
 // cache, which every read of the file needs. Of addresses, the rest is for threads' stacks and a scattered heap.
 const heapShare = 0.5
 
-// limitHeap sets Go's memory limit from whatever binds the process, unless GOMEMLIMIT has. Every budget follows from it.
+// limitHeap sets Go's memory limit from whatever binds the process, unless GOMEMLIMIT has.
+// Every budget follows from it.
 func (s Server) limitHeap() {
 	if _, err := memlimit.Set(memlimit.WithRatio(heapShare)); err != nil {
 		s.Logger.Debug("cannot read this process's memory limit", "error", err)

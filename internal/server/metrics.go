@@ -22,7 +22,7 @@ func (s Server) declareMetrics(registry prometheus.Registerer) {
 			expiry = func() float64 { return float64(store.Expiry().Unix()) }
 		}
 		labelled(prometheus.Labels{"port": use}).GaugeFunc("swapline_certificate_expiry_timestamp_seconds",
-			"When a certificate that this replica shows there expires, or its issuer, or the last authority; +Inf if it has none.",
+			"When a certificate that this replica shows there expires, its issuer or the last authority; or +Inf.",
 			expiry)
 	}
 	for files, failure := range map[string]func() error{

@@ -127,7 +127,8 @@ func (i *item) decode(encoded []byte) error {
 
 func (v *version) appendToDelta(b []byte) []byte {
 	i := item{key: v.key, value: v.value, numbers: [...]uint64{
-		itemRevision: uint64(v.at.revision), itemPlace: uint64(v.at.sub), itemNumber: uint64(v.number), itemCreated: uint64(v.created), itemLease: uint64(v.lease), itemShared: 0,
+		itemRevision: uint64(v.at.revision), itemPlace: uint64(v.at.sub), itemNumber: uint64(v.number),
+		itemCreated: uint64(v.created), itemLease: uint64(v.lease), itemShared: 0,
 	}}
 	if v.form == recordDifference {
 		i.numbers[itemShared] = 1

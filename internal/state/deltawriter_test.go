@@ -49,8 +49,8 @@ func newPartialNode(t tester) *node {
 }
 
 func (n *node) wantHistoryOf(other *node, from int64) {
-	equal := slices.EqualFunc(n.history(from), other.history(from), func(a, b *mvccpb.Event) bool { return proto.Equal(a, b) })
-	same(n.t, "whether the histories are equal", equal, true)
+	equal := func(a, b *mvccpb.Event) bool { return proto.Equal(a, b) }
+	same(n.t, "whether the histories are equal", slices.EqualFunc(n.history(from), other.history(from), equal), true)
 }
 
 func (n *node) recordBytes() (sum int) {
@@ -73,7 +73,8 @@ func TestAPartialFileIsNoLargerThanAWholeOne(t *testing.T) {
 		n.do(txn(puts...))
 	}
 	for round := range 20 {
-		if rewrite(round); round >= 10 {
+		rewrite(round)
+		if round >= 10 {
 			n.extractTo(partial, round == 10)
 			partial.flush()
 		}

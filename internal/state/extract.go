@@ -64,7 +64,8 @@ func (x Extract) File(ctx context.Context) error {
 				return err
 			}
 		}
-		if body = v.appendToDelta(body); v.form == recordDifference {
+		body = v.appendToDelta(body)
+		if v.form == recordDifference {
 			sharing = v.at.revision
 		}
 		return nil

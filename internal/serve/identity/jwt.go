@@ -110,7 +110,8 @@ func withoutScheme(token string) string {
 	return token
 }
 
-// mayBeJWT goes by the first letter, which encodes a brace, or white space before one. Swapline's own tokens begin with a digit.
+// mayBeJWT goes by the first letter, which encodes a brace, or white space before one.
+// Swapline's own tokens begin with a digit.
 func mayBeJWT(token string) bool {
 	token = withoutScheme(token)
 	return token != "" && strings.IndexByte("eICD", token[0]) >= 0

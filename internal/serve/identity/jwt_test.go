@@ -75,7 +75,8 @@ func TestOnlyTheIssuersOwnLiveJWTForThisAudienceNamesACaller(t *testing.T) {
 		}
 	}
 	token := "Bearer " + key.Sign(good)
-	if got := v.judge(t.Context(), token).credential; got != auth.Outsider(auth.JWTSource, "m-1") || v.recall(token) == nil {
+	got := v.judge(t.Context(), token).credential
+	if got != auth.Outsider(auth.JWTSource, "m-1") || v.recall(token) == nil {
 		t.Errorf("a valid one gave %+v", got)
 	}
 }
@@ -125,7 +126,8 @@ func TestAFileOfKeysMustHaveOnlyStrongPublicOnes(t *testing.T) {
 	v := must(open(path))
 	signers := []jose.JSONWebKey{{Key: strong, Algorithm: "RS256", KeyID: "any"}, {Key: edwards, Algorithm: "EdDSA"}}
 	for _, k := range signers {
-		if _, err := v.check(t.Context(), identitytest.Key{JSONWebKey: k}.Sign(identitytest.Claims("m", time.Hour))); err != nil {
+		token := identitytest.Key{JSONWebKey: k}.Sign(identitytest.Claims("m", time.Hour))
+		if _, err := v.check(t.Context(), token); err != nil {
 			t.Errorf("%s: %v", k.Algorithm, err)
 		}
 	}

@@ -25,7 +25,8 @@ func TestAKeyIsRemovedWhateverElseTheFileHas(t *testing.T) {
 	listed := string(must(json.Marshal(kept.Public())))
 	beside := func(other string) string { return `{"keys":[` + other + "," + listed + `]}` }
 	block := func(k identitytest.Key) string {
-		return string(pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: must(x509.MarshalPKIXPublicKey(k.Public().Key))}))
+		der := must(x509.MarshalPKIXPublicKey(k.Public().Key))
+		return string(pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der}))
 	}
 	removedFor := func(purpose string) string {
 		return "{" + purpose + "," + string(must(json.Marshal(removed.Public())))[1:]
@@ -94,7 +95,8 @@ func TestSignaturesAreCheckedInTurnsAndOnlyForLiveClaims(t *testing.T) {
 		}
 		patient, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if v.judge(patient, key.Sign(identitytest.Claims("m", -time.Hour))).credential != auth.Invalid || patient.Err() != nil {
+		expired := key.Sign(identitytest.Claims("m", -time.Hour))
+		if v.judge(patient, expired).credential != auth.Invalid || patient.Err() != nil {
 			t.Error("an expired JWT passed, or waited for a turn")
 		}
 		if abandoned := v.judge(patient, key.Sign(identitytest.Claims("m", time.Hour))); abandoned.holds() {

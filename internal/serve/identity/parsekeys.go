@@ -73,7 +73,8 @@ type purpose struct {
 // isSigning allows for SPIFFE's bundles, which have their own word.
 func (p purpose) isSigning() bool {
 	used := p.Use == "" || p.Use == "sig" || p.Use == "jwt-svid"
-	return used && (p.Operations == nil || slices.Contains(p.Operations, "verify") || slices.Contains(p.Operations, "sign"))
+	listed := slices.Contains(p.Operations, "verify") || slices.Contains(p.Operations, "sign")
+	return used && (p.Operations == nil || listed)
 }
 
 func parseKeySet(text []byte) (listings []listing, _ error) {
@@ -89,7 +90,8 @@ func parseKeySet(text []byte) (listings []listing, _ error) {
 	for _, entry := range set.Keys {
 		var l listing
 		var meant purpose
-		if l.err = json.Unmarshal(entry, &meant); l.err == nil {
+		l.err = json.Unmarshal(entry, &meant)
+		if l.err == nil {
 			if !meant.isSigning() {
 				continue
 			}
@@ -106,7 +108,7 @@ func parsePEM(text []byte) (listings []listing, _ error) {
 		return nil, err
 	}
 	if len(blocks) == 0 {
-		return nil, errors.New(`it must be a JWK set, or have PEM blocks of the type PUBLIC KEY: for no key, write {"keys": []}`)
+		return nil, errors.New(`it must be a JWK set, or have PUBLIC KEY blocks in PEM: for no key, write {"keys": []}`)
 	}
 	for _, block := range blocks {
 		var l listing

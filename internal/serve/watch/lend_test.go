@@ -180,7 +180,8 @@ func TestRevokedWatcherHearsNoBorrowedEvent(t *testing.T) {
 		t.Run(decider, func(t *testing.T) {
 			f := newFixture(t, 0)
 			machine := withReader(f)
-			revoked, spared := f.connectAs(caller{credential: machine, simple: true}), f.connectAs(caller{credential: machine, simple: true})
+			simple := caller{credential: machine, simple: true}
+			revoked, spared := f.connectAs(simple), f.connectAs(simple)
 			revoked.watch(key("a"))
 			spared.watch(key("b"))
 			f.lagBehindLender()

@@ -95,7 +95,8 @@ func (s *Stream) sendAway(reason error) {
 // It comes unasked only to a client that resumes by itself, or may. Others, such as python-etcd3, take it for a change.
 func (s *Stream) tellWhereToResume(reason error) {
 	sink := s.out.sink
-	resumes := sink.Resumes() && !errors.Is(reason, rpctypes.ErrGRPCNoLeader) || sink.MayResume() && errors.Is(reason, ErrResume)
+	resumes := sink.Resumes() && !errors.Is(reason, rpctypes.ErrGRPCNoLeader) ||
+		sink.MayResume() && errors.Is(reason, ErrResume)
 	for _, w := range s.watchers {
 		reached := min(w.cursor()-1, s.hub.head())
 		if w.next > w.firstProgress { // a watch from now is owed nothing up to its start, which the head may lack

@@ -28,7 +28,8 @@ func TestLostPermissionEndsTheStreamBeforeTheNextEvent(t *testing.T) {
 			t.Run(fmt.Sprint(name, ",swap=", throughSwap), func(t *testing.T) {
 				f := newFixture(t, 0)
 				machine := withReader(f)
-				resuming, simple, bystander := f.connect(machine), f.connectAs(caller{credential: machine, simple: true}), f.connect(state.Credential{CommonName: "root"})
+				resuming, simple := f.connect(machine), f.connectAs(caller{credential: machine, simple: true})
+				bystander := f.connect(state.Credential{CommonName: "root"})
 				for _, c := range []*client{resuming, simple, bystander} {
 					c.watch(key("a"))
 					c.watch(key("b"))

@@ -214,11 +214,15 @@ func (a *edit) changePolicy(change RuleChange) error {
 		rules = slices.Insert(rules, place, change.Rule)
 	}
 	a.putPolicy(rules)
+	if found { // a rule that is new takes no right away
+		a.narrowed(change.Role)
+	}
 	return nil
 }
 
+// putPolicy leaves it to its caller to name the role whose holders may have lost a right.
 func (a *edit) putPolicy(rules policy) {
-	a.changed, a.recheck = true, append(a.recheck, Subject{})
+	a.changed, a.widened = true, append(a.widened, Subject{})
 	if len(rules) == 0 {
 		a.batch.Delete(schema.MetaBucket, policyKey)
 		return

@@ -93,8 +93,8 @@ func (c RuleChange) Validate() error {
 	return nil
 }
 
-// ValidateRequest is Validate for a change that has yet to enter the log. It also refuses a new name or pattern that can
-// only be a slip, such as a line of a list with its line end. An entry with one still applies, and can be undone.
+// ValidateRequest is Validate for a change that has yet to enter the log. It also refuses a new name or pattern that
+// can only be a slip, such as a line of a list with its line end. An entry with one still applies, and can be undone.
 func (c RuleChange) ValidateRequest() error {
 	if err := c.Validate(); err != nil || c.Remove || c.Kind != Blocked && c.Kind != Names {
 		return err
