@@ -152,6 +152,10 @@ func eachRequest[T any, Request interface {
 	}
 }
 
+func (p *play) watches(answer func(*actor, grpc.ServerStream, *pb.WatchRequest) error) {
+	p.parts[pb.Watch_Watch_FullMethodName] = eachRequest(answer)
+}
+
 func (p *play) dial(ctx context.Context, _, address string) (net.Conn, error) {
 	p.mu.Lock()
 	p.dials = append(p.dials, address)
@@ -198,7 +202,9 @@ func (p *play) connect() *client.Client {
 }
 
 // watch opens a stream with one watcher, and returns once that is confirmed.
-func (p *play) watch(ctx context.Context, conn grpc.ClientConnInterface, create *pb.WatchCreateRequest) pb.Watch_WatchClient {
+func (p *play) watch(
+	ctx context.Context, conn grpc.ClientConnInterface, create *pb.WatchCreateRequest,
+) pb.Watch_WatchClient {
 	p.Helper()
 	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	p.check(err)

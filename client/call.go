@@ -4,248 +4,99 @@ package client
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/clientwire/rules"
-	"github.com/swapline/swapline/internal/wait"
-)
-
-// mostMishaps bounds the rounds that end in a refused token, a stale anchor or a missing reply. Each may be for good.
-const mostMishaps = 8
-
-var (
-	errNotSettled = status.Error(codes.Unavailable, "swapline: one copy of the write was refused, and another is in doubt")
-	errNoAnchor   = status.Error(codes.Aborted, "swapline: the write had no effect, as its replicas are too far behind")
-	errBehind     = status.Error(codes.Unavailable, "swapline: the replica is behind what the client has seen")
-	errNotHedged  = status.Error(codes.Unavailable, "swapline: the call was not hedged")
 )
 
 type call struct {
-	conn           *Conn
+	effort
 	method         string
 	request, reply proto.Message
 	options        []grpc.CallOption
 	class          class
 
-	// stale is set if the request is serializable. It is sent as a linearizable one once behind is set.
-	stale   bool
-	behind  atomic.Bool
-	present present
-
+	// stale is nil unless the request is serializable.
+	stale  *staleRead
 	copies copies
-	// tokenRefused is set if the last round has asked for a new login.
-	tokenRefused atomic.Bool
-	mishaps      int
-	search       leaderSearch
 }
 
 func (c *call) run(ctx context.Context) error {
-	c.class, c.stale = classOf(c.method, c.request), serializable(c.request)
-	if c.stale {
-		c.present = c.conn.present()
-	}
+	shown := &c.conn.shown
+	c.class, c.stale = classOf(c.method, c.request), shown.staleRead(c.request)
 	if c.class == write {
 		c.copies.slot = c.conn.slots.Take()
 		defer c.conn.slots.Put(c.copies.slot)
 	}
-	c.conn.retries.Earn()
-	for failures := 0; ; failures++ {
-		l, err := c.conn.pool.get(ctx)
-		if err != nil {
-			return err
-		}
-		err = c.round(ctx, l)
-		moved := l.left.Err() != nil
-		l.release()
-		if err == nil {
-			c.conn.show(headerOf(c.reply))
-			return nil
-		}
-		if final := c.judge(ctx, err); final != nil {
-			return final
-		}
-		if !moved && !errors.Is(err, errBehind) { // a new link has its own back-off
-			c.conn.pause(ctx, l, err, failures+1)
-		}
+	rights := shown.rights.Load()
+	err := c.effort.run(ctx, c.round)
+	if err == nil {
+		shown.note(headerOf(c.reply))
 	}
-}
-
-// pause waits after a failure, but no longer than the client stays with that replica.
-func (c *Conn) pause(ctx context.Context, l *link, why error, failures int) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(l.left, cancel)()
-	wait.Sleep(ctx, rules.RetryPause(why, failures))
-}
-
-// judge returns the error with which the call ends, or nil if it needs another round.
-func (c *call) judge(ctx context.Context, err error) error {
-	if refusal := clientwire.Settled(err); refusal != nil {
-		return refusal
-	}
-	if ended := c.conn.ended(ctx); ended != nil {
-		return ended
-	}
-	doubt, hasID := c.copies.state()
-	mishap := c.tokenRefused.Swap(false) || replyMissing(err) || is(err, clientwire.ErrForgotten) && !doubt
-	if mishap {
-		c.mishaps++
-	}
-	again := mishap && c.mishaps < mostMishaps || !mishap && rules.Transient(err) && !c.search.hopeless(ctx, err)
 	switch {
-	case rules.Overloaded(err) && !doubt && !c.conn.retries.Spend():
-		return err // or else the retries would keep the overload going
-	case again && (!doubt || hasID):
-		return nil
-	case !doubt && is(err, clientwire.ErrForgotten):
-		return errNoAnchor
-	case !doubt || replyMissing(err):
-		return err
-	case !hasID && status.Code(err) == codes.Unavailable && OutcomeUnknown(err):
-		return err // which says as much
-	}
-	return unknown(err)
-}
-
-// round sends the call to a link and, if that is slow, to another as well. It returns once neither is under way.
-func (c *call) round(ctx context.Context, l *link) error {
-	delay := c.hedgeDelay(l)
-	if delay == 0 {
-		return c.send(ctx, nil, l, c.reply, true)
-	}
-	first, endFirst := context.WithCancel(ctx)
-	defer endFirst()
-	successes := l.successes.Load()
-	second := hedge{done: make(chan struct{}), replyType: c.reply.ProtoReflect().Type()}
-	timer := time.AfterFunc(delay, func() { c.hedge(ctx, l, &second, endFirst) })
-	err := c.send(first, endFirst, l, c.reply, true)
-	if timer.Stop() {
-		return err
-	}
-	// A hedge that is under way may be all that can still answer, unless it is waiting for a link.
-	if conclusive(err) || c.class != write && !rules.Transient(err) || !second.sent.Load() {
-		second.abandon()
-	}
-	<-second.done
-	switch {
-	case conclusive(err):
-		return err
-	case second.err == nil:
-		moveInto(c.reply, second.reply)
-		l.strikeIfStuck(c.strikesForLosing(), successes)
-		return nil
-	case conclusive(second.err):
-		return second.err
-	case c.class == write && !rules.Transient(err) && OutcomeUnknown(second.err) && c.copies.inDoubt():
-		return errNotSettled // the first copy's refusal says nothing of the second
+	case c.class == order && strings.HasPrefix(c.method, "/etcdserverpb.Auth/"), is(err, rpctypes.ErrGRPCPermissionDenied):
+		shown.noteRights()
+	case err == nil && needsMajority(c.method, c.class, c.request):
+		shown.dateRights(rights, headerOf(c.reply), c.method == pb.KV_Put_FullMethodName)
 	}
 	return err
 }
 
-func conclusive(err error) bool { return err == nil || clientwire.Settled(err) != nil }
-
-// strikesForLosing is what a hedge's success counts against the first link. A write has waited much longer than a read.
-func (c *call) strikesForLosing() int32 {
-	if c.class == write {
-		return rules.MostStrikes
+// round sends the call to a link and, if that is slow, to others as well. It returns once no copy is under way.
+func (c *call) round(ctx context.Context, a *attempt) error {
+	defer func() { a.doubt, a.hasID = c.copies.state() }()
+	if c.failures >= rules.MostStrikes { // on a thin link, it may have failed only because its probes waited behind it
+		a.link.allowFor(rules.UploadTime(proto.Size(c.request), c.failures))
 	}
-	return 1
+	delay := c.hedgeDelay(a.link)
+	if delay == 0 {
+		return c.send(ctx, ctx, nil, a, c.reply, c.options)
+	}
+	first, endFirst := context.WithCancel(ctx)
+	defer endFirst()
+	h := newHedger(c, a, endFirst)
+	timer := time.AfterFunc(delay, func() { h.run(ctx) })
+	err := c.send(ctx, first, endFirst, a, c.reply, c.options)
+	if timer.Stop() {
+		return err
+	}
+	return h.outcome(err)
 }
 
-// hedgeDelay returns zero for a call that is not to be hedged.
-func (c *call) hedgeDelay(l *link) time.Duration {
-	if c.class != keyRead && c.class != write {
-		return 0
-	}
-	c.conn.hedges.Earn()
-	_, hasSpare, _ := c.conn.pool.state()
-	return rules.HedgeDelay(c.class == write, hasSpare, c.conn.pool.config.IdleProbe) + 4*l.roundTrip()
-}
-
-// A hedge is the second copy of a round. Its reply and error may be read once it is done.
-type hedge struct {
-	done      chan struct{}
-	replyType protoreflect.MessageType // taken beforehand, since the first copy may be filling the reply in
-	reply     proto.Message
-	err       error
-	sent      atomic.Bool
-	abandoned atomic.Bool
-	cancel    atomic.Pointer[context.CancelFunc]
-}
-
-func (h *hedge) abandon() {
-	h.abandoned.Store(true)
-	if cancel := h.cancel.Load(); cancel != nil {
-		(*cancel)()
-	}
-}
-
-func (c *call) hedge(ctx context.Context, slow *link, h *hedge, endFirst context.CancelFunc) {
-	defer close(h.done)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	h.cancel.Store(&cancel)
-	h.err = errNotHedged
-	_, _, mayHedge := c.conn.pool.state()
-	doubt, hasID := c.copies.state()
-	if h.abandoned.Load() || !mayHedge || doubt && !hasID || !c.conn.hedges.Spend() {
-		return
-	}
-	l, err := c.conn.pool.other(ctx, slow)
-	if err != nil {
-		return
-	}
-	defer l.release()
-	h.sent.Store(true)
-	h.reply = h.replyType.New().Interface()
-	h.err = c.send(ctx, cancel, l, h.reply, false)
-	if conclusive(h.err) {
-		endFirst()
-	}
-}
-
-// send makes one attempt. If it may be repeated and has a cancel, it ends when the client leaves the link.
-// Only the first of a round gets the caller's options, which can point to the caller's variables.
-func (c *call) send(ctx context.Context, cancel context.CancelFunc, l *link, reply proto.Message, first bool) error {
-	l.expect(1)
-	defer l.expect(-1)
-	successes := l.successes.Load()
-	var t *token
-	var err error
+// send makes one attempt within ctx, which is the caller's or ends sooner.
+// If it may be repeated and has a cancel, it ends when the client leaves the link.
+func (c *call) send(
+	callers, ctx context.Context, cancel context.CancelFunc, a *attempt, reply proto.Message, options []grpc.CallOption,
+) (err error) {
+	a.link.expect(1)
+	defer a.link.expect(-1)
+	a.quick = c.class == keyRead || c.class == write
 	if c.method != pb.Auth_Authenticate_FullMethodName {
-		t, err = c.conn.login.tokenFor(ctx, l)
+		a.token, err = c.conn.login.tokenFor(ctx, a.link)
 	}
 	if err == nil {
-		err = c.exchange(t.attach(ctx), cancel, l, reply, first)
+		err = c.exchange(a.token.attach(ctx), cancel, a, reply, options)
 	}
-	switch {
-	case err == nil && c.stale:
-		l.pool.rounds.Store(0) // it says nothing of the link, since a replica that is cut off answers too
-	case err == nil:
-		l.succeeded()
-	case t.refusedBy(err):
-		c.tokenRefused.Store(true)
-	case ctx.Err() == nil && rules.Transient(err) && !rules.Overloaded(err):
-		l.strikeIfStuck(1, successes)
+	if err == nil || ctx.Err() == nil || callers.Err() != nil { // or else the client itself has ended it
+		a.weigh(callers, err)
 	}
 	return err
 }
 
 func (c *call) exchange(
-	ctx context.Context, cancel context.CancelFunc, l *link, reply proto.Message, first bool,
+	ctx context.Context, cancel context.CancelFunc, a *attempt, reply proto.Message, options []grpc.CallOption,
 ) error {
+	l, wasLevel := a.link, a.link.level.Load()
 	request, repeatable, err := c.prepare(ctx, l)
 	if err != nil {
 		return err
@@ -253,10 +104,11 @@ func (c *call) exchange(
 	if repeatable && cancel != nil {
 		defer context.AfterFunc(l.left, cancel)()
 	}
-	var options []grpc.CallOption
-	if first {
-		options = c.options
+	if c.class == order && waitsAtItsReplica(c.method) {
+		ctx, cancel = l.untilCutOff(ctx)
+		defer cancel()
 	}
+	a.proves = needsMajority(c.method, c.class, request)
 	var reached peer.Peer
 	var trailers metadata.MD
 	options = append(failFast(options), grpc.Peer(&reached), grpc.Trailer(&trailers))
@@ -270,11 +122,9 @@ func (c *call) exchange(
 			l.anchor.forget()
 			l.strike(1) // its file may be far behind
 		}
-	case err != nil:
-	case c.stale && request == c.request && c.present.isAfter(headerOf(reply)):
-		c.behind.Store(true)
-		return errBehind
-	case first && !serializable(request) && c.method == pb.KV_Range_FullMethodName:
+	case c.stale != nil && request == c.request:
+		return c.stale.vet(l, wasLevel, headerOf(reply), err)
+	case err == nil && reply == c.reply && c.method == pb.KV_Range_FullMethodName: // a hedge's link is not yet in use
 		l.level.Store(true)
 	}
 	return err
@@ -292,8 +142,7 @@ func (c *call) prepare(ctx context.Context, l *link) (_ proto.Message, repeatabl
 			return nil, false, err
 		}
 		return c.copies.add(c.request, anchor)
-	case c.stale && (c.behind.Load() || !l.level.Load()):
-		// A replica never goes back on what it has shown. One linearizable read has it show all that the last one did.
+	case c.stale != nil && !c.stale.mayAsk(l):
 		return linearizable(c.request), true, nil
 	}
 	return c.request, true, nil

@@ -32,6 +32,9 @@ type Config struct {
 	// Endpoints are client URLs of some replicas. One with no scheme uses TLS if that is set.
 	Endpoints []string
 	TLS       *tls.Config
+	// LoadTLS, in its place, is called for each connection, so that a change of authority needs no restart.
+	// If it fails, the last configuration stays.
+	LoadTLS func() (*tls.Config, error)
 	// Username and Password log in. Without them, the certificate in TLS names the user.
 	Username, Password string
 	// Token, in their place, returns a token such as a JWT. It is asked again for each stream, and after a refusal.
@@ -47,7 +50,7 @@ type Config struct {
 	// At a second or less, a slow call also dials for its hedge without the random wait that spreads a fleet's dials.
 	IdleProbe time.Duration
 
-	// Dial opens a connection. The default is that of [net.Dialer].
+	// Dial opens a connection. The default is that of [net.Dialer], with each address of a name tried by itself.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Logger hears of moves and of failed dials. The default is [slog.Default].
 	Logger *slog.Logger
@@ -69,6 +72,9 @@ func New(config Config) (*Client, error) {
 	c := &Client{conn: conn}
 	// These take the place of etcd's interceptors, and its own connection stays idle.
 	options := []grpc.DialOption{grpc.WithUnaryInterceptor(c.invoke), grpc.WithStreamInterceptor(c.newStream)}
+	if config.LoadTLS != nil && conn.pool.given[0].secure { // for the calls that go to one replica
+		options = append(options, grpc.WithTransportCredentials(conn.pool.security))
+	}
 	c.Client, err = clientv3.New(clientv3.Config{
 		Endpoints: config.Endpoints, TLS: config.TLS, DialOptions: options, Logger: zap.NewNop(),
 	})
@@ -112,6 +118,10 @@ func (c *Client) newStream(
 // asGoClient adds the header by which a replica knows that the caller reopens its streams, and so may move them.
 func asGoClient(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.APIVersion)
+}
+
+func isGoClient(ctx context.Context) bool {
+	return hasHeader(ctx, rpctypes.MetadataClientAPIVersionKey)
 }
 
 func hasHeader(ctx context.Context, name string) bool {

@@ -1,13 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
-	"net"
-	"sync"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -30,11 +29,9 @@ type Conn struct {
 	slots rules.Slots
 	// hedges and retries bound what the client adds to the load of a cluster that has too much.
 	hedges, retries rules.Allowance
-
-	// mu guards the newest revision that any caller has been shown, and its cluster.
-	mu      sync.Mutex
-	cluster uint64
-	shown   int64
+	shown           shown
+	// streams counts those that are open.
+	streams atomic.Int32
 }
 
 // NewConn returns a connection, without waiting for a replica.
@@ -45,18 +42,12 @@ func NewConn(config Config) (*Conn, error) {
 	if config.Token != nil && config.Username != "" {
 		return nil, errors.New("swapline: give the client a user or a token, not both")
 	}
-	if config.Dial == nil {
-		config.Dial = new(net.Dialer).DialContext
+	if config.TLS != nil && config.LoadTLS != nil {
+		return nil, errors.New("swapline: give the client TLS or LoadTLS, not both")
 	}
-	config.IdleProbe = cmp.Or(config.IdleProbe, rules.DefaultIdleProbe)
-	config.Logger = cmp.Or(config.Logger, slog.Default())
-	p := &pool{config: config, changed: make(chan struct{})}
-	for _, url := range config.Endpoints {
-		at, err := parsePlace(url, config.TLS != nil)
-		if err != nil {
-			return nil, err
-		}
-		p.endpoints = append(p.endpoints, newEndpoint(at, true))
+	p, err := newPool(config)
+	if err != nil {
+		return nil, err
 	}
 	c := &Conn{pool: p, login: login{pool: p, turn: make(chan struct{}, 1)}}
 	c.hedges.Burst, c.retries.Burst = rules.MostHedges, rules.MostRetries
@@ -70,7 +61,12 @@ func NewConn(config Config) (*Conn, error) {
 // Close ends all calls and streams.
 func (c *Conn) Close() { c.close() }
 
-var errNotProtobuf = status.Error(codes.Internal, "swapline: the client carries only protobuf messages")
+var (
+	errNotProtobuf    = status.Error(codes.Internal, "swapline: the client carries only protobuf messages")
+	errTooManyStreams = status.Errorf(codes.ResourceExhausted,
+		"swapline: one client or proxy carries %d streams: put more watches or leases on each, or run another",
+		rules.MostStreams)
+)
 
 // Invoke implements [grpc.ClientConnInterface].
 func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
@@ -79,7 +75,7 @@ func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, op
 	if !isMessage || !alsoMessage {
 		return errNotProtobuf
 	}
-	call := &call{conn: c, method: method, request: asked, reply: answer, options: options}
+	call := &call{effort: effort{conn: c}, method: method, request: asked, reply: answer, options: options}
 	return call.run(ctx)
 }
 
@@ -91,14 +87,16 @@ func (c *Conn) NewStream(
 	switch {
 	case c.pool.life.Err() != nil:
 		return nil, ErrClosed
+	case desc.ClientStreams && c.streams.Load() >= rules.MostStreams:
+		return nil, errTooManyStreams
 	case method == pb.Watch_Watch_FullMethodName:
 		return s.watch(), nil
 	case method == pb.Lease_LeaseKeepAlive_FullMethodName:
-		return s.move(new(keepAlives), 0), nil
+		return s.keepAlives(), nil
 	case desc.ClientStreams:
 		return nil, status.Errorf(codes.Unimplemented, "swapline: the client does not know the stream %s", method)
 	}
-	return &download{stream: s}, nil
+	return &download{stream: s, effort: effort{conn: c}}, nil
 }
 
 // failFast overrides etcd's default. A link that has ended is never ready again.
@@ -106,48 +104,35 @@ func failFast(options []grpc.CallOption) []grpc.CallOption {
 	return append(append(make([]grpc.CallOption, 0, len(options)+3), options...), grpc.WaitForReady(false))
 }
 
-// show notes the header of a reply that is about to reach a caller. It may be nil.
-func (c *Conn) show(header *pb.ResponseHeader) {
-	if header.GetClusterId() == 0 {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if header.ClusterId != c.cluster {
-		c.cluster, c.shown = header.ClusterId, 0
-	}
-	c.shown = max(c.shown, header.Revision)
-}
-
-// A present is the newest state that callers had been shown at some moment. What they ask for later must not be older.
-type present struct {
-	cluster  uint64
-	revision int64
-}
-
-func (c *Conn) present() present {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return present{c.cluster, c.shown}
-}
-
-func (p present) isAfter(header *pb.ResponseHeader) bool {
-	return header.GetClusterId() == p.cluster && header.GetRevision() < p.revision
-}
-
 // discover learns of the replicas now and then, and so also comes home after a failure.
+// It also asks whenever it has lost a replica, since all that it knows may be being replaced.
 func (c *Conn) discover() {
 	p := c.pool
+	regular := time.NewTimer(0)
+	defer regular.Stop()
 	for {
-		welcome, _ := greet(p.life, c, clientwire.Greeting{Discover: true, Zone: p.config.Zone})
-		if len(welcome.Replicas) > 0 { // or else those that it has will do
-			p.learn(welcome.Replicas)
-			p.improve()
-		}
-		if !wait.Sleep(p.life, rules.Spread(rules.DiscoverEvery)) {
+		select {
+		case <-regular.C:
+			if c.learn() {
+				p.improve()
+			}
+			regular.Reset(rules.Spread(rules.DiscoverEvery))
+		case <-p.lost:
+			wait.Sleep(p.life, rand.N(rules.QuietSpread)) // that replica's other clients have lost it too
+			c.learn()
+		case <-p.life.Done():
 			return
 		}
 	}
+}
+
+func (c *Conn) learn() (learnt bool) {
+	welcome, _ := greet(c.pool.life, c, clientwire.Greeting{Discover: true, Zone: c.pool.config.Zone})
+	if len(welcome.Replicas) == 0 { // those that it has will do
+		return false
+	}
+	c.pool.learn(welcome.Replicas)
+	return true
 }
 
 // greet returns an empty welcome from a release that lacks the call.

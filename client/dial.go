@@ -30,7 +30,7 @@ type dialResult struct {
 }
 
 // dialFirst returns a link to the first candidate that serves or, failing that, to one that at least answers.
-// If it insists, it dials those that have refused again while any dial is under way.
+// It insists for a caller who waits: it then dials those that have refused again, while any dial is under way.
 func (p *pool) dialFirst(candidates []candidate, insist bool) (*link, error) {
 	ctx, cancel := context.WithCancel(p.life)
 	defer cancel()
@@ -48,10 +48,9 @@ func (p *pool) dialFirst(candidates []candidate, insist bool) (*link, error) {
 			}
 			if r.err != nil {
 				race.refused = append(race.refused, r.candidate)
-				failures[r.address] = r.err
+				failures[r.target()] = r.err
 			}
-			connected, _, _ := p.state()
-			if !connected || len(race.refused) < rules.MostRefusals || race.running > 0 {
+			if !p.state().connected || len(race.refused) < rules.MostRefusals || race.running > 0 {
 				race.start(ctx, false)
 			}
 		case <-ctx.Done():
@@ -60,7 +59,11 @@ func (p *pool) dialFirst(candidates []candidate, insist bool) (*link, error) {
 			if len(race.waiting) == 0 && best != nil {
 				return best, nil
 			}
-			if insist && len(race.waiting) == 0 && stagger == rules.LongestRedial { // one may be back before a dark one's dial ends
+			if insist && p.waiting.Load() == 0 && p.state().connected { // the link that seemed silent has spoken
+				continue
+			}
+			// One that has refused may be back before a dark one's dial ends.
+			if insist && len(race.waiting) == 0 && stagger == rules.LongestRedial {
 				race.waiting, race.refused = race.refused, nil
 			}
 			stagger = min(2*stagger, rules.LongestRedial)
@@ -124,7 +127,7 @@ func (r *dialRace) dial(ctx context.Context, c candidate) {
 	began := time.Now()
 	l, err := r.pool.dial(ctx, c.endpoint)
 	if err != nil {
-		err = fmt.Errorf("%s: %s", c.address, messageOf(err))
+		err = fmt.Errorf("%s: %s", c.target(), messageOf(err))
 	}
 	if l != nil || ctx.Err() == nil || time.Since(began) >= rules.DialStagger { // or else it has only lost the race
 		r.pool.noteDial(c.endpoint, l, err)
@@ -155,7 +158,7 @@ func (p *pool) improve() {
 	old := p.current
 	candidates := slices.DeleteFunc(p.candidates(), func(c candidate) bool {
 		shunned := !rules.ShunnedSince(c.failed).IsZero()
-		return old == nil || shunned || c.rank(p.config.Zone) >= old.endpoint.rank(p.config.Zone)
+		return old == nil || shunned || p.rank(c.endpoint) >= p.rank(old.endpoint)
 	})
 	p.mu.Unlock()
 	l, _ := p.dialFirst(candidates[:min(len(candidates), rules.MostRefusals)], false) // the present link will do

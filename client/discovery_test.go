@@ -1,9 +1,15 @@
 package client_test
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/clientwire"
 )
@@ -17,7 +23,8 @@ func TestReadReplicasBehindAFirewallSlowNoMove(t *testing.T) {
 				address := fmt.Sprintf("walled:%d", i+1)
 				p.hire(address)
 				p.actors[address].dark.Store(true)
-				p.welcome.Replicas = append(p.welcome.Replicas, clientwire.Replica{Cluster: 1, URLs: []string{address}, ReadReplica: true})
+				replica := clientwire.Replica{Cluster: 1, URLs: []string{address}, ReadReplica: true}
+				p.welcome.Replicas = append(p.welcome.Replicas, replica)
 			}
 			c := p.connect()
 			time.Sleep(31*time.Second + after) // the second voter was down at first
@@ -31,4 +38,54 @@ func TestReadReplicasBehindAFirewallSlowNoMove(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Promises: client-4.
+func TestOneReadReplicaDrawsNoMoreClientsThanAVoterHad(t *testing.T) {
+	perform(t, []string{"a:1", "b:1", "c:1"}, func(p *play) {
+		p.NoDiscovery = false
+		p.hire("reader:1")
+		for address := range p.actors {
+			replica := clientwire.Replica{Cluster: 1, URLs: []string{address}, ReadReplica: address == "reader:1"}
+			p.welcome.Replicas = append(p.welcome.Replicas, replica)
+		}
+		const fleet = 150
+		for range fleet {
+			p.newConn()
+		}
+		time.Sleep(time.Second)
+		if drawn := len(p.dialled()) - fleet; drawn < 15 || drawn > 90 { // 50 on average, give or take 6
+			p.Errorf("%d of %d clients have moved", drawn, fleet)
+		}
+	})
+}
+
+// Each voter is replaced, and stopped a few seconds after the last.
+//
+// Promises: client-4.
+func TestAnIdleClientFollowsTheVotersAsTheyAreReplaced(t *testing.T) {
+	perform(t, []string{"0:1"}, func(p *play) {
+		p.NoDiscovery = false
+		for i := range 5 {
+			p.hire(fmt.Sprintf("%d:1", i+1))
+		}
+		var oldest atomic.Int32
+		p.parts[clientwire.GreetPath] = func(_ *actor, call grpc.ServerStream) error {
+			var voters []clientwire.Replica
+			for i := range int32(2) {
+				voters = append(voters, clientwire.Replica{Cluster: 1, URLs: []string{fmt.Sprintf("%d:1", oldest.Load()+i)}})
+			}
+			welcome, _ := json.Marshal(clientwire.Welcome{Replicas: voters})
+			return call.SendMsg(wrapperspb.Bytes(welcome))
+		}
+		c := p.connect()
+		for range 4 {
+			time.Sleep(5 * time.Second)
+			p.actors[fmt.Sprintf("%d:1", oldest.Add(1)-1)].kill()
+		}
+		ctx, cancel := context.WithTimeout(p.Context(), 5*time.Second)
+		defer cancel()
+		_, err := c.Get(ctx, "k")
+		p.check(err)
+	})
 }

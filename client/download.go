@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,14 +15,20 @@ import (
 	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
-// A download is a stream with one request, such as a scan or a backup. It moves only until its first reply.
+// A download is a stream with one request, such as a list or a backup. After its first reply, only a list can move.
 type download struct {
 	stream
+	effort  effort
 	request proto.Message
-	// These are set from the first reply on. finish gives the link back.
-	link     *link
+	stale   *staleRead // nil unless the request is serializable
+	list    list
+
+	// These are set while a replica is sending. finish gives the link back.
+	attempt  *attempt
 	upstream grpc.ClientStream
 	finish   context.CancelFunc
+	// err is set once it has ended.
+	err error
 }
 
 func (d *download) SendMsg(request any) error {
@@ -29,7 +36,7 @@ func (d *download) SendMsg(request any) error {
 	if !ok {
 		return errNotProtobuf
 	}
-	d.request = message
+	d.request, d.stale = message, d.conn.shown.staleRead(message)
 	return nil
 }
 
@@ -40,66 +47,101 @@ func (d *download) RecvMsg(into any) error {
 	if !ok || d.request == nil {
 		return errWrongMessage
 	}
-	if d.upstream == nil {
-		return d.start(reply)
+	if d.err == nil {
+		d.err = d.next(reply)
 	}
-	err := d.receive(reply)
-	if err == nil || errors.Is(err, io.EOF) || !rules.Transient(err) {
-		return err
+	if d.err == nil {
+		d.list.pass(reply)
+		d.conn.shown.note(headerOf(reply))
 	}
-	return cmp.Or(d.conn.ended(d.ctx), status.Error(codes.Unavailable, messageOf(err)))
+	return d.err
 }
 
-func (d *download) start(reply proto.Message) error {
-	var search leaderSearch
-	for failures := 1; ; failures++ {
-		l, err := d.conn.pool.get(d.ctx)
-		if err != nil {
+func (d *download) next(reply proto.Message) error {
+	if d.upstream != nil {
+		err := d.receive(reply)
+		switch {
+		case err == nil, errors.Is(err, io.EOF), !rules.Transient(err):
 			return err
+		case d.list.whole:
+			return io.EOF
+		case d.list.rest() == nil:
+			return cmp.Or(d.conn.ended(d.ctx), status.Error(codes.Unavailable, messageOf(asUnavailable(err))))
 		}
-		err = d.startOn(l, reply)
-		if err == nil || errors.Is(err, io.EOF) {
-			return err
+		d.attempt.weigh(d.ctx, err)
+		d.attempt.progressed, d.effort.lasting = true, true
+		if final := d.effort.recover(d.ctx, d.attempt, err); final != nil {
+			return final
 		}
-		d.upstream = nil
-		if d.conn.ended(d.ctx) != nil || !rules.Transient(err) || search.hopeless(d.ctx, err) {
-			return cmp.Or(d.conn.ended(d.ctx), err)
-		}
-		if !rules.Overloaded(err) {
-			l.strike(1)
-		}
-		d.conn.pause(d.ctx, l, err, failures)
 	}
+	return d.effort.run(d.ctx, func(ctx context.Context, a *attempt) error {
+		err := d.start(ctx, a, reply)
+		if errors.Is(err, io.EOF) {
+			return finalError{io.EOF}
+		}
+		a.weigh(ctx, err)
+		return d.list.explain(err)
+	})
 }
 
-func (d *download) startOn(l *link, reply proto.Message) (err error) {
-	ctx, finish := context.WithCancel(d.ctx)
+// start asks a replica for all that the caller lacks, and takes the first reply.
+func (d *download) start(ctx context.Context, a *attempt, reply proto.Message) (err error) {
+	l, wasLevel := a.link, a.link.level.Load()
+	if waitsAtItsReplica(d.method) {
+		ctx, d.finish = l.untilCutOff(ctx)
+	} else {
+		ctx, d.finish = context.WithCancel(ctx)
+	}
+	l.users.Add(1)
 	context.AfterFunc(ctx, l.release)
-	d.link, d.finish = l, finish
-	t, _, err := d.conn.login.freshToken(ctx, l)
-	if err == nil {
-		d.upstream, err = l.conn.NewStream(t.attach(ctx), d.desc, d.method, d.options...)
-	}
-	if err != nil {
-		finish()
+	defer func() {
+		if err != nil {
+			d.finish()
+		}
+	}()
+	d.attempt = a
+	if a.token, _, err = d.conn.login.freshToken(ctx, l); err != nil {
 		return err
 	}
-	request := d.request
-	if serializable(request) && d.conn.pool.links.Load() > 1 { // its header comes too late to be checked
-		request = linearizable(request)
+	if d.upstream, err = l.conn.NewStream(a.token.attach(ctx), d.desc, d.method, d.options...); err != nil {
+		return err
 	}
+	request := d.requestFor(l)
 	_ = d.upstream.SendMsg(request) // RecvMsg says why it failed
 	_ = d.upstream.CloseSend()
-	return d.receive(reply)
+	err = d.receive(reply)
+	var origin *pb.ResponseHeader
+	if err == nil {
+		headers, _ := d.upstream.Header() // which have come before the reply
+		origin = originOf(headers)
+	}
+	if d.stale != nil && request == d.request && l.marksRefusals {
+		err = d.stale.vet(l, wasLevel, origin, err)
+	}
+	if err != nil {
+		return err
+	}
+	return d.list.begin(d.request, origin)
+}
+
+func (d *download) requestFor(l *link) proto.Message {
+	switch rest := d.list.rest(); {
+	case rest != nil:
+		return rest
+	case d.stale == nil, l.marksRefusals && d.stale.mayAsk(l):
+		return d.request
+	case !l.marksRefusals && l.pool.links.Load() == 1: // release 6 names the revision too late for it to be checked
+		return d.request
+	}
+	return linearizable(d.request)
 }
 
 func (d *download) receive(reply proto.Message) error {
-	d.link.expect(1)
-	defer d.link.expect(-1)
-	if err := d.upstream.RecvMsg(reply); err != nil {
+	d.attempt.link.expect(1)
+	defer d.attempt.link.expect(-1)
+	err := d.upstream.RecvMsg(reply)
+	if err != nil {
 		d.finish()
-		return err
 	}
-	d.conn.show(headerOf(reply))
-	return nil
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,8 @@ import (
 type place struct {
 	network, address string
 	secure           bool
+	// ip is set if the address has a name for several machines, and picks one.
+	ip netip.Addr
 }
 
 func parsePlace(url string, haveTLS bool) (place, error) {
@@ -30,12 +33,12 @@ func parsePlace(url string, haveTLS bool) (place, error) {
 	switch scheme {
 	case "unix", "unixs":
 		if address != "" {
-			return place{"unix", address, scheme == "unixs"}, nil
+			return place{network: "unix", address: address, secure: scheme == "unixs"}, nil
 		}
 	case "", "http", "https":
 		address = strings.TrimSuffix(address, "/")
 		if _, port, err := net.SplitHostPort(address); err == nil && port != "" && !strings.Contains(address, "/") {
-			return place{"tcp", address, scheme == "https" || scheme == "" && haveTLS}, nil
+			return place{network: "tcp", address: address, secure: scheme == "https" || scheme == "" && haveTLS}, nil
 		}
 	}
 	return place{}, fmt.Errorf("swapline: %q is not an endpoint: write http://HOST:PORT or https://HOST:PORT", url)
@@ -68,10 +71,12 @@ const (
 	far // it may be in another region, or out of this machine's reach
 )
 
-func (e *endpoint) rank(zone string) rank {
+// rank needs p.mu.
+func (p *pool) rank(e *endpoint) rank {
+	zone := p.config.Zone
 	near := e.replica != nil && e.replica.Zone == zone
 	switch {
-	case near && e.replica.ReadReplica:
+	case near && e.replica.ReadReplica && p.nearReadReplicasFit:
 		return nearReadReplica
 	case near && zone != "":
 		return nearVoter
@@ -111,7 +116,7 @@ func (p *pool) candidates() []candidate {
 			falseFirst(p.uses(a), p.uses(b)),
 			rules.ShunnedSince(a.failed).Compare(rules.ShunnedSince(b.failed)),
 			falseFirst(a.outOfReach(), b.outOfReach()),
-			cmp.Compare(a.rank(p.config.Zone), b.rank(p.config.Zone)),
+			cmp.Compare(p.rank(a), p.rank(b)),
 			cmp.Compare(a.lot, b.lot),
 		)
 	})
@@ -136,13 +141,30 @@ func (p *pool) expects(e *endpoint, named []string) bool {
 	return e.given || slices.Contains(named, strconv.FormatUint(e.replica.Cluster, 10))
 }
 
+// shareOfReadReplicas is the part of a zone's clients that its read replicas are to take.
+// While they are fewer than its voters, each takes as many as one voter would have had.
+func shareOfReadReplicas(replicas []clientwire.Replica, zone string) float64 {
+	var readReplicas, voters float64
+	for _, r := range replicas {
+		switch {
+		case r.Zone != zone:
+		case r.ReadReplica:
+			readReplicas++
+		default:
+			voters++
+		}
+	}
+	return readReplicas / max(voters, 1)
+}
+
 // learn replaces the discovered endpoints.
 func (p *pool) learn(replicas []clientwire.Replica) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.nearReadReplicasFit = p.lot < shareOfReadReplicas(replicas, p.config.Zone)
 	old := p.endpoints
 	p.endpoints = slices.DeleteFunc(slices.Clone(old), func(e *endpoint) bool { return !e.given })
-	secure := p.endpoints[0].secure
+	secure := p.given[0].secure
 	for i := range replicas {
 		for _, url := range replicas[i].URLs {
 			at, err := parsePlace(url, false)

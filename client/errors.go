@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -17,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/clientwire"
-	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 const unknownPrefix = "swapline: the write may have been applied: "
@@ -75,17 +73,4 @@ func (c *Conn) ended(ctx context.Context) error {
 		return ErrClosed
 	}
 	return status.FromContextError(ctx.Err()).Err()
-}
-
-// A leaderSearch gives up for a caller who requires a leader.
-type leaderSearch struct{ began time.Time }
-
-func (s *leaderSearch) hopeless(ctx context.Context, err error) bool {
-	if !is(err, rpctypes.ErrGRPCNoLeader) || !hasHeader(ctx, rpctypes.MetadataRequireLeaderKey) {
-		return false
-	}
-	if s.began.IsZero() {
-		s.began = time.Now()
-	}
-	return time.Since(s.began) > rules.LeaderPatience
 }

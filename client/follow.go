@@ -119,7 +119,7 @@ func (m *Mirror) Age() time.Duration {
 // foreign reports whether the client has heard from another cluster than the one that the keys are from, as after
 // a restore. Their revision then says nothing, until the mirror has listed again. It needs the lock.
 func (m *Mirror) foreign() bool {
-	heard := m.conn.present().cluster
+	heard := m.conn.shown.present().cluster
 	return heard != 0 && heard != m.cluster
 }
 

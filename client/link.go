@@ -2,21 +2,18 @@ package client
 
 // A link is one connection to one replica, from its dial to its end. It never connects again,
 // so what has been learnt over it is true of whichever process answers it.
-//
-// gRPC pings no more often than every 10 s, and pings from a whole fleet would cost the servers cores.
-// So a link is probed only when it is silent while something is due.
 
 import (
 	"context"
 	"errors"
 	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
@@ -41,7 +38,8 @@ type link struct {
 	// serving is what its health check said at the dial.
 	serving bool
 	// ofSwapline is set if that check named a cluster, which etcd and proxies do not.
-	ofSwapline    bool
+	ofSwapline bool
+	// marksRefusals is set from release 7 on. Such a replica also names a list's revision at its start.
 	marksRefusals bool
 	// progressInDoubt is set until the replica is known to send no notification ahead of its events.
 	progressInDoubt atomic.Bool
@@ -51,15 +49,27 @@ type link struct {
 	leave, close  context.CancelFunc
 	users         atomic.Int32
 	used, heard   atomic.Int64 // on the link's clock
-	strikes       atomic.Int32 // failures since the last success
-	successes     atomic.Int64
+	proofs        atomic.Int64 // see prove
+	strikes       atomic.Int32 // failures since the last proof
 	beingReplaced atomic.Bool
+	scouting      atomic.Bool // a hedge that the allowance has not paid for is under way
 
 	// owed counts the answers that are due, and busyUntil stands for the next event of a busy stream.
 	owed      atomic.Int32
 	busyUntil atomic.Int64
-	alert     atomic.Bool // the watchdog knows that something is due
+	unheard   atomic.Bool  // nothing has come since the last request, whose caller may have given up
+	excused   atomic.Int64 // see allowFor
+	alert     atomic.Bool  // the watchdog knows that something is due
 	wake      wait.Signal
+	// pinging is set while the watchdog's last ping is under way. answered and pinged are the watchdog's own.
+	pinging  atomic.Bool
+	answered context.Context
+	pinged   time.Time
+
+	// inTouch ends once a link that was left has proved to be cut off. Only waiters ask: see untilCutOff.
+	inTouch      context.Context
+	loseTouch    context.CancelFunc
+	watchWaiters sync.Once
 
 	// level is set once the replica is known to have all that the client saw elsewhere.
 	level  atomic.Bool
@@ -70,6 +80,9 @@ func (l *link) now() int64 { return int64(time.Since(l.born)) }
 
 func (l *link) roundTrip() time.Duration { return time.Duration(l.distance.Load()) }
 
+// slack is what the network may add to an answer.
+func (l *link) slack() time.Duration { return 4*l.roundTrip() + 2*l.pool.lag.get() }
+
 func (l *link) silence() time.Duration { return time.Duration(l.now() - l.heard.Load()) }
 
 // dial returns a link whose replica has answered.
@@ -78,6 +91,7 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 	l.anchor.turn = make(chan struct{}, 1)
 	l.open, l.close = context.WithCancel(p.life)
 	l.left, l.leave = context.WithCancel(l.open)
+	l.inTouch, l.loseTouch = context.WithCancel(l.open)
 	if l.conn, err = l.newConn(); err != nil {
 		l.close()
 		return nil, err
@@ -105,7 +119,7 @@ func (l *link) newConn() (*grpc.ClientConn, error) {
 	at, config := l.endpoint.place, &l.pool.config
 	security := insecure.NewCredentials()
 	if at.secure {
-		security = credentials.NewTLS(config.TLS)
+		security = l.pool.security
 	}
 	host := at.address
 	if at.network == "unix" {
@@ -117,7 +131,7 @@ func (l *link) newConn() (*grpc.ClientConn, error) {
 			l.pool.drop(l, errLinkEnded)
 			return nil, errLinkEnded
 		}
-		conn, err := config.Dial(ctx, at.network, at.address)
+		conn, err := config.Dial(ctx, at.network, at.target())
 		if err != nil {
 			return nil, err
 		}
@@ -141,6 +155,7 @@ func (c listeningConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if n > 0 {
 		c.link.heard.Store(c.link.now())
+		c.link.unheard.Store(false)
 	}
 	if err != nil {
 		c.link.pool.drop(c.link, err)
@@ -150,7 +165,11 @@ func (c listeningConn) Read(b []byte) (int, error) {
 
 // ping makes a call that needs no login, no leader and no disk.
 func (l *link) ping(ctx context.Context, options ...grpc.CallOption) (serving bool, _ error) {
+	began := time.Now()
 	reply, err := grpc_health_v1.NewHealthClient(l.conn).Check(ctx, new(grpc_health_v1.HealthCheckRequest), options...)
+	if !rules.Transient(err) {
+		l.pool.lag.notePing(l.endpoint, time.Since(began))
+	}
 	switch status.Code(err) {
 	case codes.ResourceExhausted: // it is busy, and so alive
 		return false, nil
@@ -163,92 +182,6 @@ func (l *link) ping(ctx context.Context, options ...grpc.CallOption) (serving bo
 // release follows each use. The last closes a link that has been left.
 func (l *link) release() {
 	if l.users.Add(-1) == 0 && l.left.Err() != nil {
-		l.close()
-	}
-}
-
-// expect notes that so many more answers are due, or fewer.
-func (l *link) expect(answers int32) {
-	l.owed.Add(answers)
-	if answers > 0 {
-		l.alertWatchdog()
-	}
-}
-
-// expectEvents notes that a stream is busy, so that silence is suspect.
-func (l *link) expectEvents() {
-	l.busyUntil.Store(l.now() + int64(2*rules.SuspectAfter))
-	l.alertWatchdog()
-}
-
-func (l *link) alertWatchdog() {
-	if !l.alert.Load() && !l.alert.Swap(true) {
-		l.wake.Raise()
-	}
-}
-
-func (l *link) due() bool { return l.owed.Load() > 0 || l.now() < l.busyUntil.Load() }
-
-// watchOver probes the link whenever it has been silent for too long. Each answered probe doubles
-// that time, so a call that waits for hours, as for a lock, costs no more than an idle watch.
-func (l *link) watchOver() {
-	idle := max(l.pool.config.IdleProbe, rules.SuspectAfter)
-	patience := idle
-	timer := time.NewTimer(patience)
-	defer timer.Stop()
-	for {
-		select {
-		case <-l.open.Done():
-			return
-		case <-l.wake:
-			patience = rules.SuspectAfter
-			timer.Reset(patience)
-			continue
-		case <-timer.C:
-		}
-		if l.alert.Load() && !l.due() {
-			l.alert.Store(false)
-			patience = idle
-			if l.due() { // it came while the alert was still set
-				l.alertWatchdog()
-			}
-		}
-		switch silence := l.silence(); {
-		case l.users.Load() == 0:
-			l.pool.closeIfIdleSpare(l)
-			timer.Reset(patience)
-		case silence < patience:
-			timer.Reset(patience - silence)
-		default:
-			l.alert.Store(false)
-			l.probe()
-			patience = min(2*patience, idle)
-			timer.Reset(patience)
-		}
-	}
-}
-
-// probe returns once the replica has spoken, or another has taken its place.
-// A client that can reach no other has nothing to gain by leaving.
-func (l *link) probe() {
-	before := l.heard.Load()
-	silent := func() bool { return l.heard.Load() == before && l.open.Err() == nil }
-	answered, cancel := context.WithCancel(l.open)
-	defer cancel()
-	go func() {
-		if _, err := l.ping(answered); err == nil {
-			cancel()
-		}
-	}()
-	for tick := range rules.ProbeTicks {
-		if tick == rules.SpareTicks {
-			l.pool.prepareSpare(l)
-		}
-		if !wait.Sleep(answered, rules.ProbeTick+2*l.roundTrip()/rules.ProbeTicks) || !silent() {
-			return
-		}
-	}
-	if l.pool.replace(answered, l, errSilent, silent) {
 		l.close()
 	}
 }

@@ -67,7 +67,9 @@ func (t *token) attach(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, t.text)
 }
 
-var tokenRefusals = []error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty}
+var tokenRefusals = []error{
+	rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCAuthOldRevision, rpctypes.ErrGRPCUserEmpty,
+}
 
 // refusedBy notes an error, and reports whether another login may help.
 func (t *token) refusedBy(err error) bool {

@@ -86,7 +86,8 @@ func TestALeaseMovesWithTheLastTokenWhileItsIssuerIsDown(t *testing.T) {
 			i.current.Store(nil)
 			p.actors["a:1"].kill()
 			for range 60 {
-				if time.Sleep(time.Second); held.Err() != nil || time.Until(held.HeldUntil()) <= 0 {
+				time.Sleep(time.Second)
+				if held.Err() != nil || time.Until(held.HeldUntil()) <= 0 {
 					p.Fatalf("it is held until %v, with %v", held.HeldUntil(), held.Err())
 				}
 			}
@@ -103,10 +104,12 @@ func TestRefusalsAfterAnOutageEndARegistrationOnlyAfterAWholeTTL(t *testing.T) {
 		held := p.register(10 * time.Second)
 		time.Sleep(time.Minute)
 		trouble.Store(new(rpctypes.ErrGRPCPermissionDenied))
-		if time.Sleep(9 * time.Second); held.Err() != nil {
+		time.Sleep(9 * time.Second)
+		if held.Err() != nil {
 			p.Errorf("after 9 s of refusals it has %v", held.Err())
 		}
-		if time.Sleep(5 * time.Second); !errors.Is(held.Err(), client.ErrLeaseLost) {
+		time.Sleep(5 * time.Second)
+		if !errors.Is(held.Err(), client.ErrLeaseLost) {
 			p.Errorf("after 14 s of refusals it has %v", held.Err())
 		}
 	})
@@ -119,7 +122,7 @@ func TestAWatchWhoseTokenHasEndedWaitsForTheIssuer(t *testing.T) {
 		i.current.Store(new("old"))
 		p.Token = i.token
 		expiry := time.Now().Add(time.Second)
-		p.parts[pb.Watch_Watch_FullMethodName] = eachRequest(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
+		p.watches(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
 			switch token := metadata.ValueFromIncomingContext(call.Context(), rpctypes.TokenFieldNameGRPC)[0]; {
 			case token == "new":
 				_ = confirm(call, request)

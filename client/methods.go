@@ -60,6 +60,16 @@ func classOf(method string, request proto.Message) class {
 	return classes[method]
 }
 
+// needsMajority reports whether an answer shows that its replica is in touch with the cluster.
+// One that is cut off answers much, such as Status.
+func needsMajority(method string, of class, request proto.Message) bool {
+	isRead := method == pb.KV_Range_FullMethodName || method == pb.KV_Txn_FullMethodName
+	if txn, ok := request.(*pb.TxnRequest); ok && len(txn.Success)+len(txn.Failure) == 0 {
+		return false
+	}
+	return of == write || isRead && !serializable(request)
+}
+
 // everyRange reports whether a transaction has only ranges, and test passes for each.
 func everyRange(t *pb.TxnRequest, test func(*pb.RangeRequest) bool) bool {
 	for _, ops := range [...][]*pb.RequestOp{t.Success, t.Failure} {

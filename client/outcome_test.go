@@ -24,10 +24,11 @@ import (
 func TestAWriteIsNotCalledRefusedOverTheSizeOfItsReply(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	c := f.client(client.Config{})
-	for name, conn := range map[string]*grpc.ClientConn{"own": c.ActiveConnection(), "etcd's": f.operator.ActiveConnection()} {
+	for name, through := range map[string]*clientv3.Client{"own": c.Client, "etcd's": f.operator} {
 		f.put("k", strings.Repeat("v", 2000))
 		deletion := &pb.DeleteRangeRequest{Key: []byte("k"), PrevKv: true}
-		if _, err := pb.NewKVClient(conn).DeleteRange(f.ctx, deletion, grpc.MaxCallRecvMsgSize(1000)); !client.OutcomeUnknown(err) {
+		_, err := pb.NewKVClient(through.ActiveConnection()).DeleteRange(f.ctx, deletion, grpc.MaxCallRecvMsgSize(1000))
+		if !client.OutcomeUnknown(err) {
 			t.Errorf("through the %s client, a deletion that was applied got %v", name, err)
 		}
 	}

@@ -4,13 +4,18 @@ package client
 // It makes before it breaks: a link that still stands is left only for one that has answered.
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/clientwire/rules"
@@ -27,21 +32,57 @@ var (
 var ErrClosed = status.Error(codes.Canceled, "swapline: the client is closed")
 
 type pool struct {
-	config Config
-	life   context.Context
-	// rounds counts the rounds of dials since a call last succeeded, and links all that have been made.
-	rounds, links atomic.Int32
+	config   Config
+	life     context.Context
+	given    []place
+	security credentials.TransportCredentials
+	lookUp   lookUp // nil if names are the dialler's business
+	// lot says whether this client is among those that a few read replicas can take.
+	lot float64
+	lag lag
+	// links counts all that have been made.
+	links atomic.Int32
+	// proven is set once a link has proved itself since the last round of dials.
+	// failing is set from a strike until the next proof.
+	proven, failing atomic.Bool
+	// lost is raised when the current link is dropped.
+	lost wait.Signal
 
 	mu             sync.Mutex
 	endpoints      []*endpoint
 	current, spare *link
-	// changed is closed and replaced when either of those may have changed.
-	changed   chan struct{}
-	dialling  bool
+	// changed is closed and replaced when either of those may have changed, and waiting counts who waits for that.
+	changed chan struct{}
+	waiting atomic.Int32
+	// nearReadReplicasFit is set if the client is to prefer those.
+	nearReadReplicasFit bool
+
+	dialling bool
+	// lastRound is when the last round of dials ended, and dialError says why it made no link.
 	lastRound time.Time
 	dialError error
-	// vainRounds counts the last rounds in a row that made no link. A call that succeeds says nothing of those.
-	vainRounds int
+	// setbacks counts the rounds in a row that did not help: they failed, were slow, or no link proved itself after them.
+	setbacks  int
+	slowRound bool
+}
+
+func newPool(config Config) (_ *pool, err error) {
+	p := &pool{changed: make(chan struct{}), lost: wait.NewSignal(), lot: rand.Float64()}
+	if config.Dial == nil {
+		config.Dial, p.lookUp = new(net.Dialer).DialContext, net.DefaultResolver.LookupNetIP
+	}
+	config.IdleProbe = cmp.Or(config.IdleProbe, rules.DefaultIdleProbe)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	p.config = config
+	for _, url := range config.Endpoints {
+		at, err := parsePlace(url, config.TLS != nil || config.LoadTLS != nil)
+		if err != nil {
+			return nil, err
+		}
+		p.given, p.endpoints = append(p.given, at), append(p.endpoints, newEndpoint(at, true))
+	}
+	p.security, err = newSecurity(&p.config)
+	return p, err
 }
 
 // get returns the current link, once there is one. It needs [link.release].
@@ -54,13 +95,22 @@ func (p *pool) other(ctx context.Context, than *link) (*link, error) {
 		if l != nil {
 			return l, nil
 		}
-		select {
-		case <-changed:
-		case <-p.life.Done():
-			return nil, ErrClosed
-		case <-ctx.Done():
-			return nil, p.unreachable(ctx)
+		if err := p.await(ctx, changed); err != nil {
+			return nil, err
 		}
+	}
+}
+
+func (p *pool) await(ctx context.Context, changed <-chan struct{}) error {
+	p.waiting.Add(1)
+	defer p.waiting.Add(-1)
+	select {
+	case <-changed:
+		return nil
+	case <-p.life.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return p.unreachable(ctx)
 	}
 }
 
@@ -98,12 +148,16 @@ func (p *pool) prepareSpare(than *link) {
 	}
 }
 
-// state reports which links there are, and whether there is hope of a second.
-func (p *pool) state() (connected, hasSpare, mayHedge bool) {
+// A poolState says which links there are, and whether there is hope of a second.
+type poolState struct{ connected, hasSpare, hasOthers, refusedLately bool }
+
+func (p *pool) state() poolState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	refusedLately := p.vainRounds > 0 && time.Since(p.lastRound) < rules.ShunTime
-	return p.current != nil, p.spare != nil, len(p.endpoints) > 1 && !refusedLately
+	return poolState{
+		connected: p.current != nil, hasSpare: p.spare != nil, hasOthers: len(p.endpoints) > 1,
+		refusedLately: p.dialError != nil && time.Since(p.lastRound) < rules.ShunTime,
+	}
 }
 
 func (p *pool) announce() {
@@ -111,14 +165,23 @@ func (p *pool) announce() {
 	p.changed = make(chan struct{})
 }
 
-// dialRound adds a link, or tries every endpoint.
-// Rounds that lead to no successful call come further and further apart.
-func (p *pool) dialRound() {
+// pauseBeforeRound is the one pace of dials. Rounds that do not help come further and further apart.
+func (p *pool) pauseBeforeRound() time.Duration {
 	p.mu.Lock()
-	failures := max(int(p.rounds.Add(1))-1, p.vainRounds)
-	pause := rules.BackOff(failures, rules.FirstRedial, rules.LongestRedial) - time.Since(p.lastRound)
-	p.mu.Unlock()
-	wait.Sleep(p.life, pause)
+	defer p.mu.Unlock()
+	since := time.Since(p.lastRound)
+	helped := p.proven.Swap(false) && p.dialError == nil && !p.slowRound
+	p.setbacks++
+	if helped || since > 2*rules.LongestRedial {
+		p.setbacks = 0
+	}
+	return rules.BackOff(p.setbacks, rules.FirstRedial, rules.LongestRedial) - since
+}
+
+// dialRound adds a link, or tries every endpoint.
+func (p *pool) dialRound() {
+	wait.Sleep(p.life, p.pauseBeforeRound())
+	p.resolve()
 	p.mu.Lock()
 	candidates := p.candidates()
 	p.mu.Unlock()
@@ -132,10 +195,7 @@ func (p *pool) dialRound() {
 		p.config.Logger.Warn("swapline: no replica can be reached", "error", err)
 	}
 	p.dialling, p.lastRound, p.dialError = false, time.Now(), err
-	p.vainRounds++
-	if l != nil {
-		p.vainRounds = 0
-	}
+	p.slowRound = l != nil && time.Since(l.born) > rules.DialStagger
 	switch {
 	case l == nil || l.left.Err() != nil:
 	case p.current == nil:
@@ -153,12 +213,29 @@ func (p *pool) dialRound() {
 func (p *pool) drop(l *link, why error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.shun(l, why)
+}
+
+// dropSpare is drop, if the link is the spare. It reports whether it was.
+func (p *pool) dropSpare(l *link, why error) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isSpare := l == p.spare
+	if isSpare {
+		p.shun(l, why)
+	}
+	return isSpare
+}
+
+// shun needs p.mu.
+func (p *pool) shun(l *link, why error) {
 	if l.left.Err() != nil {
 		return
 	}
 	l.endpoint.failed = time.Now()
 	if l == p.current {
-		p.config.Logger.Info("swapline: leaving a replica", "address", l.endpoint.address, "reason", why)
+		p.config.Logger.Info("swapline: leaving a replica", "address", l.endpoint.target(), "reason", why)
+		p.lost.Raise()
 	}
 	p.retire(l)
 }
@@ -208,43 +285,36 @@ func (p *pool) confirm(ctx context.Context, l *link) bool {
 	if l.silence() < rules.SuspectAfter {
 		return true
 	}
-	brief, cancel := context.WithTimeout(ctx, rules.SuspectAfter+2*l.roundTrip())
+	brief, cancel := context.WithTimeout(ctx, rules.SuspectAfter+2*(l.roundTrip()+p.lag.get()))
 	defer cancel()
 	if _, err := l.ping(brief); err == nil || ctx.Err() != nil {
 		return err == nil
 	}
-	p.mu.Lock()
-	isSpare := l == p.spare
-	p.mu.Unlock()
-	if isSpare {
-		p.drop(l, errSilent)
-	} else {
+	if !p.dropSpare(l, errSilent) {
 		wait.Sleep(ctx, rules.ProbeTick) // it has a watchdog of its own
 	}
 	return false
 }
 
-// succeeded notes that a call or a stream has worked.
-func (l *link) succeeded() {
-	l.successes.Add(1)
+// prove notes that the replica has done something for which it needed a majority.
+func (l *link) prove() {
+	l.proofs.Add(1)
+	// Loads alone leave the lines of the cache shared.
 	if l.strikes.Load() != 0 {
 		l.strikes.Store(0)
 	}
-	if l.pool.rounds.Load() != 0 {
-		l.pool.rounds.Store(0)
-	}
-}
-
-// strikeIfStuck is strike, unless some call has succeeded since the link had so many successes. A replica that gets
-// anything done is only busy. A move would send all its waiting calls again, to a cluster that has too many already.
-func (l *link) strikeIfStuck(failures int32, successes int64) {
-	if l.successes.Load() == successes {
-		l.strike(failures)
+	if p := l.pool; !p.proven.Load() || p.failing.Load() {
+		p.proven.Store(true)
+		p.failing.Store(false)
 	}
 }
 
 // strike notes failures, and looks for another replica if they are too many.
 func (l *link) strike(failures int32) {
+	if failures == 0 || l.left.Err() != nil {
+		return
+	}
+	l.pool.failing.Store(true)
 	if l.strikes.Add(failures) < rules.MostStrikes || l.beingReplaced.Swap(true) {
 		return
 	}

@@ -162,7 +162,8 @@ func (r *Registration) takeLease(ctx context.Context, ttl time.Duration) error {
 // resumeLease takes up the lease in the file, or revokes it if it had another purpose.
 func (r *Registration) resumeLease(ctx context.Context) (resumed bool, _ error) {
 	var purpose uint32
-	if r.filedIn, r.lease, purpose = r.file.read(); r.lease == 0 {
+	r.filedIn, r.lease, purpose = r.file.read()
+	if r.lease == 0 {
 		return false, nil
 	}
 	sent := time.Now()

@@ -38,13 +38,14 @@ func (p *play) newConn() *client.Conn {
 //
 // Promises: client-3.
 func TestProgressCountsOnlyFromAnEtcdThatIsKnownToBeSound(t *testing.T) {
-	for version, sound := range map[string]bool{"3.5.0": false, "3.4.30": false, "": false, "3.5.13": true, "3.7.4": true} {
+	versions := map[string]bool{"3.5.0": false, "3.4.30": false, "": false, "3.5.13": true, "3.7.4": true}
+	for version, sound := range versions {
 		perform(t, []string{"etcd:1"}, func(p *play) {
 			p.health = nil
 			p.parts[pb.Maintenance_Status_FullMethodName] = func(_ *actor, call grpc.ServerStream) error {
 				return call.SendMsg(&pb.StatusResponse{Version: version})
 			}
-			p.parts[pb.Watch_Watch_FullMethodName] = eachRequest(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
+			p.watches(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
 				if request.GetProgressRequest() == nil {
 					return confirm(call, request)
 				}
@@ -52,7 +53,8 @@ func TestProgressCountsOnlyFromAnEtcdThatIsKnownToBeSound(t *testing.T) {
 				return call.SendMsg(eventAt(5, 1))
 			})
 			stream := p.watch(p.Context(), p.newConn(), &pb.WatchCreateRequest{StartRevision: 1})
-			_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}})
+			progress := &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}
+			_ = stream.Send(&pb.WatchRequest{RequestUnion: progress})
 			if reply, err := stream.Recv(); err != nil || (len(reply.Events) == 0) != sound {
 				p.Errorf("from etcd %q the watch got %v and %v", version, reply, err)
 			}
@@ -101,7 +103,7 @@ func TestAWatchFromNowNeedsNothingFromBeforeItsStart(t *testing.T) {
 		p.parts[pb.KV_Range_FullMethodName] = func(_ *actor, call grpc.ServerStream) error {
 			return call.SendMsg(&pb.RangeResponse{Header: header(601)})
 		}
-		p.parts[pb.Watch_Watch_FullMethodName] = eachRequest(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
+		p.watches(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
 			create := request.GetCreateRequest()
 			if err := confirm(call, request); create == nil {
 				return err
@@ -109,7 +111,9 @@ func TestAWatchFromNowNeedsNothingFromBeforeItsStart(t *testing.T) {
 			if create.StartRevision > 501 {
 				return call.SendMsg(eventAt(602, create.WatchId))
 			}
-			return call.SendMsg(&pb.WatchResponse{Header: header(601), WatchId: create.WatchId, Canceled: true, CompactRevision: 501})
+			return call.SendMsg(&pb.WatchResponse{
+				Header: header(601), WatchId: create.WatchId, Canceled: true, CompactRevision: 501,
+			})
 		})
 		reply, err := p.watch(p.Context(), p.connect().ActiveConnection(), new(pb.WatchCreateRequest)).Recv()
 		if err != nil || len(reply.Events) != 1 {
@@ -120,9 +124,10 @@ func TestAWatchFromNowNeedsNothingFromBeforeItsStart(t *testing.T) {
 
 func TestAWatcherThatIsRefusedAfterAMoveEndsItsStreamForGoodOnlyIfItsRightIsGone(t *testing.T) {
 	overCap := status.Error(codes.ResourceExhausted, "swapline: quota exceeded")
-	for refusal, want := range map[error]codes.Code{overCap: codes.Unavailable, rpctypes.ErrGRPCPermissionDenied: codes.PermissionDenied} {
+	ends := map[error]codes.Code{overCap: codes.Unavailable, rpctypes.ErrGRPCPermissionDenied: codes.PermissionDenied}
+	for refusal, want := range ends {
 		perform(t, []string{"a:1", "b:1"}, func(p *play) {
-			p.parts[pb.Watch_Watch_FullMethodName] = eachRequest(func(a *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
+			p.watches(func(a *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
 				if a.address == "a:1" {
 					return confirm(call, request)
 				}

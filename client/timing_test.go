@@ -5,7 +5,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -22,7 +21,6 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/swapline/swapline/client"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A puppet is a replica that takes no IDs.
@@ -267,11 +265,9 @@ func TestACongestedNetworkGetsFewDials(t *testing.T) {
 			timeRead(t, c, new(pb.RangeRequest))
 			time.Sleep(time.Second)
 		}
-		var storm error
 		if dials := s.countDials() - before; dials > 5 {
-			storm = fmt.Errorf("60 reads made %d dials", dials)
+			t.Errorf("60 reads made %d dials", dials)
 		}
-		knownbug.Fails(t, storm)
 		s.congested.Store(false)
 		time.Sleep(2 * time.Second) // the virtual clock stops with the test, so the last delays must be over
 	})

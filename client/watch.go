@@ -6,13 +6,8 @@ package client
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/clientwire/rules"
@@ -20,6 +15,9 @@ import (
 
 // allWatchers is the ID on a progress notification for a whole stream, and on a refused watch.
 const allWatchers = -1
+
+// mostAskedBytes of keys that await their confirmation make the caller wait with the next.
+const mostAskedBytes = 4 << 20
 
 const duplicateID = "mvcc: duplicate watch ID provided on the WatchStream"
 
@@ -38,10 +36,16 @@ type watches struct {
 	lastOwnID, nextID    int64
 	// creating are those that this replica has yet to confirm, in order.
 	creating []*watcher
+	// askedBytes is the size of the keys that were asked for since there were none of those.
+	askedBytes int
+	// split is the watcher whose response has been passed on in part. While it is alone, the replica has no other.
+	split, alone *watcher
 	// refusal is this replica's, of a watcher that an earlier one had taken.
 	refusal error
 	// wantsProgress is set once the caller has asked for any, and awaitsProgress until it has had some.
 	wantsProgress, awaitsProgress bool
+	// justMoved is set until this replica has reported progress.
+	justMoved bool
 }
 
 type watcher struct {
@@ -54,19 +58,22 @@ type watcher struct {
 	reached int64
 	// shown is the highest revision in its headers, below which no notification may go.
 	shown int64
+	// told is the revision of the caller's last event or notification of its own, or of the start of a watch from now.
+	told int64
 
 	created, cancelled, duplicate bool
 	// stranded is set once its cluster has been replaced. It is then asked for from now, only to learn the revision.
 	stranded bool
-	// early is set while its replica has it from before reached.
+	// early is set while its replica has it from a revision that the caller does not need.
 	early bool
-	// fragments are held until the last has come, since another replica may cut them differently.
-	fragments []proto.Message
+	// had counts the events of the revision after reached that the caller has had, in fragments.
+	// repeats of them are still to come from this replica.
+	had, repeats int
 }
 
 func (s stream) watch() *movingStream {
 	w := &watches{conn: s.conn, byOwnID: map[int64]*watcher{}, byCallersID: map[int64]*watcher{}}
-	w.reopens = hasHeader(s.ctx, rpctypes.MetadataClientAPIVersionKey)
+	w.reopens = isGoClient(s.ctx)
 	if !w.reopens {
 		s.ctx = asGoClient(s.ctx)
 	}
@@ -74,19 +81,57 @@ func (s stream) watch() *movingStream {
 }
 
 func (*watches) newReply() proto.Message { return new(pb.WatchResponse) }
-func (s *watches) unanswered() int       { return len(s.creating) }
+func (s *watches) owed() bool            { return len(s.creating) > 0 }
 func (s *watches) idle() bool            { return len(s.byOwnID) == 0 }
+
+func (s *watches) full() bool {
+	return len(s.creating) >= mostUnanswered || s.owed() && s.askedBytes >= mostAskedBytes
+}
 
 func (s *watches) resuming() bool {
 	return slices.ContainsFunc(s.creating, func(w *watcher) bool { return w.created })
 }
 
 // tick asks for progress. Otherwise a quiet watcher would go on from a revision that was compacted long ago.
-func (s *watches) tick() proto.Message {
-	if s.idle() {
+func (s *watches) tick() []proto.Message {
+	if s.idle() || s.alone != nil {
 		return nil
 	}
-	return progressRequest()
+	return s.askForProgress()
+}
+
+// askForProgress returns that request. A replica ignores it while some watcher begins past its newest revision, as one
+// may that was current before a move. If the caller is waiting, those are first asked for from one revision earlier.
+func (s *watches) askForProgress() (requests []proto.Message) {
+	if s.awaitsProgress && s.justMoved && len(s.creating) == 0 && s.split == nil {
+		s.justMoved = false
+		var newest int64
+		for _, w := range s.byOwnID {
+			newest = max(newest, w.reached)
+		}
+		for _, id := range slices.Sorted(maps.Keys(s.byOwnID)) {
+			if w := s.byOwnID[id]; w.reached == newest && newest >= max(w.request.StartRevision, 1) && !w.cancelled {
+				w.early = true
+				requests = append(requests, s.recreate(w)...)
+			}
+		}
+	}
+	return append(requests, progressRequest())
+}
+
+// farewell tells etcd's Go client where to resume. It has not heard of the progress that was asked for on its behalf.
+func (s *watches) farewell() (notifications []proto.Message) {
+	if !s.reopens || s.split != nil {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.byOwnID)) {
+		w := s.byOwnID[id]
+		if w.created && !w.stranded && w.reached > w.told && w.reached >= max(w.shown, w.request.StartRevision) {
+			header := &pb.ResponseHeader{ClusterId: w.cluster, Revision: w.reached}
+			notifications = append(notifications, &pb.WatchResponse{Header: header, WatchId: w.id})
+		}
+	}
+	return notifications
 }
 
 func progressRequest() *pb.WatchRequest {
@@ -102,28 +147,43 @@ func (w *watcher) cancelRequest() *pb.WatchRequest {
 	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: cancel}}
 }
 
-func (s *watches) ask(message proto.Message) (proto.Message, error) {
+func (s *watches) ask(message proto.Message) ([]proto.Message, error) {
 	request, ok := message.(*pb.WatchRequest)
-	switch {
-	case !ok:
+	if !ok {
 		return nil, errWrongMessage
+	}
+	creating := len(s.creating)
+	if creating == 0 {
+		s.askedBytes = 0
+	}
+	s.askedBytes += proto.Size(request)
+	send := s.take(request)
+	if s.alone != nil { // see rejoin
+		s.creating = s.creating[:creating]
+		return nil, nil
+	}
+	return send, nil
+}
+
+func (s *watches) take(request *pb.WatchRequest) (send []proto.Message) {
+	switch {
 	case request.GetCreateRequest() != nil:
-		return createRequest(s.add(request.GetCreateRequest()).request), nil
+		return []proto.Message{createRequest(s.add(request.GetCreateRequest()).request)}
 	case request.GetProgressRequest() != nil:
 		s.wantsProgress, s.awaitsProgress = true, true
-		return progressRequest(), nil
+		return s.askForProgress()
 	case request.GetCancelRequest() != nil:
 		if w := s.byCallersID[request.GetCancelRequest().WatchId]; w != nil {
 			w.cancelled = true
 			delete(s.byCallersID, w.id)
-			return w.cancelRequest(), nil
+			return []proto.Message{w.cancelRequest()}
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 func (s *watches) add(create *pb.WatchCreateRequest) *watcher {
-	w := &watcher{id: create.WatchId, request: proto.CloneOf(create), present: s.conn.present()}
+	w := &watcher{id: create.WatchId, request: proto.CloneOf(create), present: s.conn.shown.present()}
 	switch {
 	case w.id == 0: // the lowest that has not been given out, as in etcd
 		for s.byCallersID[s.nextID] != nil {
@@ -163,6 +223,8 @@ func (w *watcher) resumeRequests() []proto.Message {
 	create := proto.CloneOf(w.request)
 	if w.stranded {
 		create.StartRevision = 0
+	} else if w.early {
+		create.StartRevision = w.reached
 	} else if w.reached > 0 {
 		create.StartRevision = max(create.StartRevision, w.reached+1)
 	}
@@ -177,180 +239,31 @@ func (s *watches) remove(w *watcher) {
 	if s.byCallersID[w.id] == w {
 		delete(s.byCallersID, w.id)
 	}
+	if s.split == w {
+		s.split = nil
+	}
 }
 
-func (s *watches) resume(to *link) (requests []proto.Message) {
-	s.creating, s.refusal = nil, nil
+func (s *watches) resume(to *link) []proto.Message {
+	s.creating, s.refusal, s.justMoved = nil, nil, true
 	s.trustsHeaders, s.doubtsProgress = to.ofSwapline, to.progressInDoubt.Load()
+	s.alone = s.split
+	if s.alone != nil {
+		s.alone.early, s.alone.repeats, s.creating = false, s.alone.had, []*watcher{s.alone}
+		return s.alone.resumeRequests()
+	}
+	return s.resumeAllBut(nil)
+}
+
+func (s *watches) resumeAllBut(resumed *watcher) (requests []proto.Message) {
 	for _, id := range slices.Sorted(maps.Keys(s.byOwnID)) {
-		w := s.byOwnID[id]
-		w.fragments = nil
-		s.creating = append(s.creating, w)
-		requests = append(requests, w.resumeRequests()...)
+		if w := s.byOwnID[id]; w != resumed {
+			w.early, s.creating = false, append(s.creating, w)
+			requests = append(requests, w.resumeRequests()...)
+		}
 	}
 	if s.awaitsProgress {
 		requests = append(requests, progressRequest())
 	}
 	return requests
-}
-
-func (s *watches) answer(message proto.Message) (deliver, send []proto.Message, _ error) {
-	reply := message.(*pb.WatchResponse)
-	w := s.byOwnID[reply.WatchId]
-	switch {
-	case reply.Created && len(s.creating) > 0:
-		deliver, send = s.confirm(w, reply)
-		if s.refusal == nil || s.resuming() { // first the caller must hear of each watcher that is stranded
-			return deliver, send, nil
-		}
-		return deliver, nil, s.refusal
-	case reply.WatchId == allWatchers:
-		return s.progress(reply), nil, nil
-	case w == nil:
-		return nil, nil, nil
-	}
-	reply.WatchId = w.id
-	if w.early && reply.CompactRevision > 0 && reply.CompactRevision <= w.reached+1 { // it needs none of what is gone
-		w.early = false
-		return nil, s.recreate(w), nil
-	}
-	if reply.Canceled {
-		s.remove(w)
-		return []proto.Message{reply}, nil, nil
-	}
-	if err := s.decodeIfNeeded(w, reply); err != nil {
-		return nil, nil, status.Error(codes.Internal, err.Error())
-	}
-	return s.events(w, reply), nil, nil
-}
-
-// isEncoded reports whether a reply may have more events, as unknown fields. The proxy leaves a backlog's so.
-func isEncoded(reply proto.Message) bool { return len(reply.ProtoReflect().GetUnknown()) > 0 }
-
-// decodeIfNeeded leaves such events alone if the caller is due all of them, and the header says how far they go.
-func (s *watches) decodeIfNeeded(w *watcher, reply *pb.WatchResponse) error {
-	if !isEncoded(reply) || s.trustsHeaders && len(reply.Events) > 0 && reply.Events[0].Kv.GetModRevision() > w.reached {
-		return nil
-	}
-	later := reply.ProtoReflect().GetUnknown()
-	reply.ProtoReflect().SetUnknown(nil)
-	return proto.UnmarshalOptions{Merge: true}.Unmarshal(later, reply)
-}
-
-// confirm takes the answer to a create. w is nil if that is a refusal, which names no watcher.
-func (s *watches) confirm(w *watcher, reply *pb.WatchResponse) (deliver, send []proto.Message) {
-	place := max(slices.Index(s.creating, w), 0)
-	w = s.creating[place]
-	copy(s.creating[1:], s.creating[:place])
-	s.creating = s.creating[1:]
-	if reply.WatchId != allWatchers {
-		reply.WatchId = w.id
-	}
-	switch {
-	case w.stranded: // the revision of a watch from now is never below the last compaction
-		s.remove(w)
-		end := &pb.WatchResponse{
-			Header: reply.Header, WatchId: w.id, Canceled: true, CompactRevision: max(reply.Header.GetRevision(), 1),
-		}
-		return []proto.Message{end}, []proto.Message{w.cancelRequest()}
-	case w.created && reply.Header.GetClusterId() != w.cluster:
-		w.stranded = true // after a restore, the same revisions may have other events
-		return nil, s.recreate(w)
-	case w.created:
-		if reply.Canceled {
-			s.refusal = s.endFor(refusalIn(reply))
-		}
-		return nil, nil // the caller has been told by an earlier replica
-	case reply.Canceled:
-		s.remove(w)
-		if w.duplicate {
-			reply.CancelReason = duplicateID
-		}
-		return []proto.Message{reply}, nil
-	}
-	w.created, w.cluster = true, reply.Header.GetClusterId()
-	if w.request.StartRevision != 0 {
-		return []proto.Message{reply}, nil
-	}
-	w.reached = reply.Header.GetRevision()
-	if w.present.isAfter(reply.Header) { // this replica is behind the last, and begins too early
-		w.reached, reply.Header.Revision, w.early = w.present.revision, w.present.revision, true
-	}
-	return []proto.Message{reply}, nil
-}
-
-// refusalIn returns nil unless a reply refuses a watcher. A replica gives only the text of its error.
-func refusalIn(message proto.Message) error {
-	reply, _ := message.(*pb.WatchResponse)
-	if !reply.GetCreated() || !reply.GetCanceled() {
-		return nil
-	}
-	reason := reply.CancelReason
-	if _, description, isStatus := strings.Cut(reason, " desc = "); isStatus {
-		reason = description
-	}
-	return status.Error(codes.PermissionDenied, reason)
-}
-
-// endFor returns the error that ends the stream, since clients pass over the cancellation of one watcher in silence.
-// A lost right ends it as at a replica. After any other refusal, such as for a cap, a new stream may fare better.
-// The Go client logs in again, and asks for itself.
-func (s *watches) endFor(refusal error) error {
-	if !s.reopens && (is(refusal, rpctypes.ErrGRPCPermissionDenied) || is(refusal, tokenRefusals...)) {
-		return refusal
-	}
-	return status.Error(codes.Unavailable, "swapline: a watch was refused after a move: "+messageOf(refusal))
-}
-
-// progress takes a notification for the whole stream, unless it is untrue of some watcher that the caller knows.
-func (s *watches) progress(reply *pb.WatchResponse) []proto.Message {
-	revision := reply.Header.GetRevision()
-	if s.doubtsProgress || s.resuming() {
-		return nil
-	}
-	for _, w := range s.byOwnID {
-		if max(w.reached, w.shown) > revision {
-			return nil
-		}
-	}
-	for _, w := range s.byOwnID {
-		if w.created {
-			w.reached = revision
-		}
-	}
-	if !s.wantsProgress {
-		return nil
-	}
-	s.awaitsProgress = false
-	return []proto.Message{reply}
-}
-
-// events takes a response with events, or a notification for one watcher.
-func (s *watches) events(w *watcher, reply *pb.WatchResponse) []proto.Message {
-	notification := len(reply.Events) == 0
-	// A watch from now gets earlier events too, if it was created at a replica that is behind.
-	reply.Events = slices.DeleteFunc(reply.Events, func(e *mvccpb.Event) bool {
-		return e.Kv.GetModRevision() <= w.reached
-	})
-	revision := reply.Header.GetRevision()
-	switch {
-	case notification && revision < max(w.reached, w.shown), !notification && len(reply.Events) == 0:
-		return nil
-	case reply.Fragment:
-		w.fragments = append(w.fragments, reply)
-		return nil
-	case !notification:
-		w.reached, w.shown = reply.Events[len(reply.Events)-1].Kv.GetModRevision(), max(w.shown, revision)
-		if s.trustsHeaders {
-			w.reached = max(w.reached, revision)
-		}
-	default:
-		w.reached = revision
-		if !w.request.ProgressNotify && !s.reopens {
-			return nil // a replica sends one unasked before it moves a stream
-		}
-	}
-	whole := append(w.fragments, reply)
-	w.fragments = nil
-	return whole
 }

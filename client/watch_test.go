@@ -20,7 +20,7 @@ func newWatchScript(t *testing.T) watchScript {
 
 func (s watchScript) create(request *pb.WatchCreateRequest) (ownID int64) {
 	sent, _ := s.ask(createRequest(request))
-	return sent.(*pb.WatchRequest).GetCreateRequest().WatchId
+	return sent[0].(*pb.WatchRequest).GetCreateRequest().WatchId
 }
 
 func at(revision, id int64, events ...int64) *pb.WatchResponse {
@@ -63,7 +63,7 @@ func (s watchScript) movesFrom(revision int64) {
 
 func TestAWatchNeverGoesBackAtAReplicaThatIsBehind(t *testing.T) {
 	s := newWatchScript(t)
-	s.conn.show(at(20, 0).Header)
+	s.conn.shown.note(at(20, 0).Header)
 	id := s.create(&pb.WatchCreateRequest{ProgressNotify: true})
 	_, _ = s.ask(progressRequest())
 	s.gives(created(at(10, id)), created(at(20, 0)))
@@ -108,7 +108,7 @@ func encoded(reply *pb.WatchResponse) *pb.WatchResponse {
 func TestEventsStayEncodedOnlyIfNoneNeedsALook(t *testing.T) {
 	s := newWatchScript(t)
 	s.resume(&link{ofSwapline: true})
-	s.conn.show(at(20, 0).Header)
+	s.conn.shown.note(at(20, 0).Header)
 	id := s.create(new(pb.WatchCreateRequest))
 	s.gives(created(at(10, id)), created(at(20, 0)))
 	s.gives(encoded(at(22, id, 19, 20, 22)), at(22, 0, 22))
@@ -123,11 +123,28 @@ func TestAMoveInTheMiddleOfARevisionRepeatsNoFragment(t *testing.T) {
 	s := newWatchScript(t)
 	id := s.create(&pb.WatchCreateRequest{WatchId: 7, StartRevision: 5, Fragment: true})
 	s.gives(created(at(4, id)), created(at(4, 7)))
-	s.gives(fragment(at(5, id, 5)))
-	s.movesFrom(5)
-	s.gives(created(at(4, id)))
-	s.gives(fragment(at(5, id, 5, 5)))
-	s.gives(at(5, id, 5), fragment(at(5, 7, 5, 5)), at(5, 7, 5))
+	other := s.create(&pb.WatchCreateRequest{WatchId: 8, StartRevision: 5})
+	s.gives(created(at(4, other)), created(at(4, 8)))
+	s.gives(fragment(at(6, id, 5, 6)), fragment(at(6, 7, 5, 6)))
+	s.movesFrom(6)
+	s.gives(created(at(5, id)))
+	s.gives(fragment(at(6, id, 6, 6)), fragment(at(6, 7, 6)))
+	s.gives(at(6, allWatchers))
+	if requests := s.resume(new(link)); len(requests) != 1 {
+		t.Fatalf("another watcher could speak between the fragments: %v", requests)
+	}
+	if sent, _ := s.ask(createRequest(&pb.WatchCreateRequest{WatchId: 9})); sent != nil {
+		t.Fatalf("a new watcher could speak between the fragments: %v", sent)
+	}
+	s.gives(created(at(5, id)))
+	s.gives(fragment(at(6, id, 6)))
+	deliver, send, _ := s.answer(at(6, id, 6, 6))
+	if len(deliver) != 1 || !proto.Equal(deliver[0], at(6, 7, 6)) || len(send) != 2 {
+		t.Fatalf("the last fragment gave %v, and sent %v", deliver, send)
+	}
+	s.gives(created(at(4, other)))
+	s.gives(created(at(6, other+1)), created(at(6, 9)))
+	s.movesFrom(7)
 }
 
 func TestWatchIDsAreGivenOutAndRefusedAsByAReplica(t *testing.T) {

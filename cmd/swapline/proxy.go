@@ -23,8 +23,7 @@ type proxyCommand struct {
 }
 
 func (c *proxyCommand) Run(ctx context.Context) error {
-	security, err := c.config()
-	if err != nil {
+	if _, err := c.config(); err != nil { // before anything listens
 		return err
 	}
 	var listeners []net.Listener
@@ -40,7 +39,8 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 		return errors.New("--listen-client-urls is empty")
 	}
 	upstream := client.Config{
-		Endpoints: c.urls(c.Endpoints), TLS: security, Zone: c.Zone, NoDiscovery: !c.Discover, IdleProbe: proxy.IdleProbe,
+		Endpoints: c.urls(c.Endpoints), LoadTLS: c.config, Zone: c.Zone, NoDiscovery: !c.Discover,
+		IdleProbe: proxy.IdleProbe,
 	}
 	slog.Info("the proxy is listening", "urls", c.Listen.String())
 	return proxy.Serve(ctx, upstream, c.Cert != "", listeners...)

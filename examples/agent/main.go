@@ -13,6 +13,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"log"
@@ -39,11 +40,8 @@ func main() {
 	flag.StringVar(&files.KeyFile, "key", "", "its key")
 	flag.Parse()
 
-	var err error
 	config.Endpoints = strings.Split(*endpoints, ",")
-	if config.TLS, err = files.ClientConfig(); err != nil { // which only https:// URLs use
-		log.Fatal(err)
-	}
+	config.LoadTLS = func() (*tls.Config, error) { return files.ClientConfig() } // which only https:// URLs use
 	c, err := client.New(config)
 	if err != nil {
 		log.Fatal(err)

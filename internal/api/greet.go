@@ -47,7 +47,7 @@ func drawReplicas(cards []census.Card, zone string, cluster uint64) (drawn []cli
 	for _, i := range rand.Perm(len(cards)) {
 		card := &cards[i]
 		switch {
-		case !card.Fit || card.Stopping || len(card.Prefixes) > 0:
+		case !card.Fit || card.Stopping || card.Reserved || len(card.Prefixes) > 0:
 			continue
 		case !card.ReadReplica:
 		case card.Zone == zone && near > 0:
@@ -69,6 +69,14 @@ func (s *server) nameCluster(ctx context.Context) error {
 	cluster, _, _ := s.replica.Self().Identity()
 	headers := metadata.MD{clientwire.ClusterHeader: {strconv.FormatUint(cluster, 10)}, clientwire.MarksHeader: {"1"}}
 	return rpc.StreamOf(ctx).SetHeader(headers)
+}
+
+// nameRevision tells a streamed list's revision at its start, so that another replica can go on with it.
+func (s *server) nameRevision(call *rpc.Stream, revision int64) error {
+	cluster, _, _ := s.replica.Self().Identity()
+	return call.SetHeader(metadata.Pairs(
+		clientwire.ClusterHeader, strconv.FormatUint(cluster, 10),
+		clientwire.RevisionHeader, strconv.FormatInt(revision, 10)))
 }
 
 // withID is for an inline handler. It makes a command of a simple write that may end in an ID, or returns nil.

@@ -50,7 +50,14 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream pb.KV_RangeStrea
 	call := rpc.StreamOf(ctx)
 	return s.streams.serve(ctx, func() error {
 		s.streams.spare(call)
+		begun := false
 		return s.scan(ctx, read.Scan{Request: request}, func(piece state.Piece) error {
+			if !begun {
+				begun = true
+				if err := s.nameRevision(call, piece.Head); err != nil {
+					return err
+				}
+			}
 			var summary []byte
 			if s.reads.ShowRevision(piece.Head); piece.Done {
 				summary = s.appendSummary(nil, piece.Cursor)

@@ -19,6 +19,10 @@ const (
 // ClusterHeader is on the reply to gRPC's health check, which needs no login. It has the cluster's ID in decimal.
 const ClusterHeader = "swapline-cluster"
 
+// RevisionHeader comes before the first piece of a streamed list, with the [ClusterHeader]. It has the revision of the
+// last piece's header, in decimal.
+const RevisionHeader = "swapline-revision"
+
 // DisownsCertificate is the header of a JSON gateway. A replica that gets it takes no user from the certificate.
 const DisownsCertificate = "grpcgateway-accept"
 
@@ -36,7 +40,7 @@ type Welcome struct {
 	Replicas []Replica `json:"replicas,omitempty"`
 }
 
-// A Replica is a fit voter, or a fit read replica that holds all the keys.
+// A Replica is a fit voter, or a fit read replica that holds all the keys and is neither an archiver nor a spare.
 type Replica struct {
 	// Cluster is the ID that it must show in its [ClusterHeader], since its address may pass to another's replica.
 	Cluster uint64 `json:"cluster,string"`

@@ -77,7 +77,8 @@ func (d *door) admit(ctx context.Context, method string) error {
 		return nil
 	}
 	sent, _ := metadata.FromOutgoingContext(ctx)
-	token := cmp.Or(headers(sent).Metadata(rpctypes.TokenFieldNameGRPC), headers(sent).Metadata(rpctypes.TokenFieldNameSwagger))
+	token := cmp.Or(headers(sent).Metadata(rpctypes.TokenFieldNameGRPC),
+		headers(sent).Metadata(rpctypes.TokenFieldNameSwagger))
 	if token == "" {
 		return rpctypes.ErrGRPCUserEmpty
 	}

@@ -1,7 +1,8 @@
 // Package proxy puts package client behind etcd's API, for programs that cannot link it, such as kube-apiserver.
 //
 // It only passes calls on, and keeps nothing that outlasts one. Package client does the moving and repeating.
-// What is left here is who may use the proxy's certificate (access.go), and which errors a caller may be given.
+// What is left here is who may use the proxy's certificate (access.go), how much may wait (budget.go),
+// and which errors a caller may be given.
 package proxy
 
 import (
@@ -35,8 +36,8 @@ const (
 	IdleProbe = 200 * time.Millisecond
 	// stopGrace lets the calls in flight finish. Streams never do.
 	stopGrace = time.Second
-	// mostRequestBytes is above what a replica takes, so that the refusal is the replica's.
-	mostRequestBytes = 64 << 20
+	// farewellGrace then lets the streams say where they had got to.
+	farewellGrace = 200 * time.Millisecond
 	// window is fixed, which spares a ping for each request.
 	window = 1 << 20
 	// workers keep their stacks from call to call.
@@ -51,8 +52,9 @@ var (
 )
 
 type proxy struct {
-	conn *client.Conn
-	door *door
+	conn   *client.Conn
+	door   *door
+	budget *budget
 }
 
 // Serve answers callers until ctx ends or a listener fails. It closes the listeners.
@@ -63,9 +65,9 @@ func Serve(ctx context.Context, config client.Config, lends bool, listeners ...n
 		return err
 	}
 	defer conn.Close()
-	p := proxy{conn: conn, door: &door{conn: conn, lends: lends}}
+	p := proxy{conn: conn, door: &door{conn: conn, lends: lends}, budget: new(budget)}
 	server := grpc.NewServer(
-		grpc.UnknownServiceHandler(p.handle), grpc.MaxRecvMsgSize(mostRequestBytes), grpc.NumStreamWorkers(workers),
+		grpc.UnknownServiceHandler(p.handle), grpc.NumStreamWorkers(workers),
 		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(16*window),
 		grpc.ForceServerCodecV2(newBacklogCodec()),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}))
@@ -79,7 +81,8 @@ func Serve(ctx context.Context, config client.Config, lends bool, listeners ...n
 		})
 	}
 	<-ctx.Done()
-	defer time.AfterFunc(stopGrace, server.Stop).Stop()
+	defer time.AfterFunc(stopGrace, conn.Close).Stop()
+	defer time.AfterFunc(stopGrace+farewellGrace, server.Stop).Stop()
 	server.GracefulStop()
 	return group.Wait()
 }
@@ -162,9 +165,11 @@ func newReply(method string) proto.Message {
 
 func (p proxy) call(ctx context.Context, caller grpc.ServerStream, method string) error {
 	request, reply := newRequest(method), newReply(method)
-	if err := caller.RecvMsg(request); err != nil {
+	release, err := p.budget.receive(caller, method, request)
+	if err != nil {
 		return err
 	}
+	defer release()
 	if err := p.door.admit(ctx, method); err != nil { // not before, since a caller can hold its request back
 		return err
 	}
@@ -221,11 +226,15 @@ func statusCause(ctx context.Context) error {
 	return cause
 }
 
-func (p proxy) passRequest(ctx context.Context, caller grpc.ServerStream, upstream grpc.ClientStream, method string) error {
+func (p proxy) passRequest(
+	ctx context.Context, caller grpc.ServerStream, upstream grpc.ClientStream, method string,
+) error {
 	request := newRequest(method)
-	if err := caller.RecvMsg(request); err != nil {
+	release, err := p.budget.receive(caller, method, request)
+	if err != nil {
 		return err
 	}
+	defer release()
 	if asksForKeys(request) {
 		if err := p.door.admit(ctx, method); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -267,18 +268,22 @@ func (p *pipe) writeEnd() {
 	case !p.admitted && p.outcome == c.server.refusal.status && !p.headersSent:
 		c.writeHeaders(p.id, c.server.refusal.block, http2.FlagHeadersEndStream)
 	case !p.headersSent && p.header == nil:
-		c.writeHeaders(p.id, encodeFields(grpcResponse, c.server.endFields(p.outcome), metadataFields(p.trailer)), http2.FlagHeadersEndStream)
+		c.writeHeaders(p.id, encodeFields(grpcResponse, p.trailerFields()), http2.FlagHeadersEndStream)
 	case p.outcome == nil && p.trailer == nil:
 		p.writeResponseHeaders()
 		c.writeHeaders(p.id, okTrailers, http2.FlagHeadersEndStream)
 	default:
 		p.writeResponseHeaders()
-		c.writeHeaders(p.id, encodeFields(c.server.endFields(p.outcome), metadataFields(p.trailer)), http2.FlagHeadersEndStream)
+		c.writeHeaders(p.id, encodeFields(p.trailerFields()), http2.FlagHeadersEndStream)
 	}
 	if !p.inputEnded {
 		c.writeReset(p.id, http2.ErrCodeNo)
 	}
 	p.drop()
+}
+
+func (p *pipe) trailerFields() []hpack.HeaderField {
+	return append(p.conn.server.endFields(p.outcome), metadataFields(p.trailer)...)
 }
 
 // reset aborts the stream for the client's fault.

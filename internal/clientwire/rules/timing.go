@@ -17,6 +17,10 @@ const (
 	SpareTicks, ProbeTicks = 2, 5
 	// LongestRoundTrip bounds what a link takes for its distance.
 	LongestRoundTrip = 500 * time.Millisecond
+	// LongestLag bounds what a client takes for the lag of a congested network. It waits three times that before a move.
+	LongestLag = 4 * time.Second
+	// LeastWait is how long a caller must have waited for a write or a key, for its giving up to count against a replica.
+	LeastWait = 100 * time.Millisecond
 	// DefaultIdleProbe makes 90,000 idle clients cost the servers 6,000 small messages a second.
 	DefaultIdleProbe = 15 * time.Second
 	// A stream is busy, and is missed as soon as an answer would be, once so many messages
@@ -32,6 +36,8 @@ const (
 	DialLimit = 10 * time.Second
 	// LongestRedial is under the 4 s that leases get after an outage.
 	FirstRedial, LongestRedial = 100 * time.Millisecond, 3 * time.Second
+	// LookUpPatience is how long a round of dials waits for the addresses of the given names.
+	LookUpPatience = 200 * time.Millisecond
 	// ShunTime is how long an endpoint that has failed is dialled last.
 	ShunTime = 30 * time.Second
 	// SpareLife closes a second connection that nothing has used. It may be keeping another client's first one out.
@@ -83,6 +89,9 @@ const MostStrikes = 2
 // MostRefusals end a round of dials, if the client has a connection already. The replicas may all be full.
 const MostRefusals = 2
 
+// MostStreams leaves room for calls and probes among the 16,384 streams that a replica takes on one connection.
+const MostStreams = 15_000
+
 // Fixed windows spare the ping with which gRPC follows each reply. A stream that is read slowly holds
 // its whole window in memory. This one carries 4 Gbit/s at 2 ms, and a larger message is not held to it.
 const StreamWindow, ConnectionWindow = 1 << 20, 16 << 20
@@ -104,6 +113,12 @@ func HedgeDelay(isWrite, hasSpare bool, idleProbe time.Duration) time.Duration {
 		delay += rand.N(dialSpread)
 	}
 	return delay
+}
+
+// UploadTime is the silence that a request of so many bytes may cause, once it has failed so often.
+// It doubles with each failure, up to the time that the request takes at 64 kbit/s.
+func UploadTime(bytes, failures int) time.Duration {
+	return min(time.Duration(bytes)*time.Second/8000, FirstRedial<<min(failures+1, 12))
 }
 
 // ShunnedSince takes the time at which an endpoint last failed, and is zero unless that was lately.

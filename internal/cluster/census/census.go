@@ -25,6 +25,8 @@ type Card struct {
 	Zone                 string
 	PeerURLs, ClientURLs []string
 	ReadReplica          bool
+	// Reserved is set for a read replica that is there to keep the archive, or as a spare.
+	Reserved bool
 	// Prefixes are those of a partial replica.
 	Prefixes []string
 	// Fit is set if clients should come to it.

@@ -8,7 +8,8 @@ import (
 func TestACardArrivesWhole(t *testing.T) {
 	sent := Card{
 		ID: 1, Name: "n", Zone: "z", PeerURLs: []string{"p", "q"}, ClientURLs: []string{"c"},
-		ReadReplica: true, Prefixes: []string{"/a", "\xff\x00"}, Fit: true, Watches: 7, Started: 8, Starting: true, Stopping: true,
+		ReadReplica: true, Prefixes: []string{"/a", "\xff\x00"}, Fit: true, Watches: 7, Started: 8,
+		Starting: true, Stopping: true, Reserved: true,
 	}
 	for field, value := range reflect.ValueOf(sent).Fields() {
 		if value.IsZero() {

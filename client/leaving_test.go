@@ -1,0 +1,262 @@
+package client_test
+
+// These tests are about when the client leaves a replica, and when it stays.
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/swapline/swapline/client"
+)
+
+func always(*actor, context.Context) error { return nil }
+
+// cutOff has these actors hold each write for as long as a replica does.
+func (p *play) cutOff(addresses ...string) {
+	p.answers(pb.KV_Put_FullMethodName, func(a *actor, ctx context.Context) error {
+		if !slices.Contains(addresses, a.address) {
+			return nil
+		}
+		select {
+		case <-time.After(11 * time.Second):
+		case <-ctx.Done():
+		}
+		return rpctypes.ErrGRPCTimeout
+	})
+}
+
+// countFailures makes a call twenty times, twice a second.
+func (p *play) countFailures(deadline time.Duration, call func(context.Context) error) (failures int) {
+	for range 20 {
+		ctx, cancel := context.WithTimeout(p.Context(), deadline)
+		if call(ctx) != nil {
+			failures++
+		}
+		cancel()
+		time.Sleep(500 * time.Millisecond)
+	}
+	return failures
+}
+
+func put(c *client.Client) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := c.Put(ctx, "k", "v")
+		return err
+	}
+}
+
+// Promises: client-1.
+func TestShortDeadlinesLeaveAFailedReplicaToo(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.cutOff()
+		c := p.connect()
+		p.actors["a:1"].dark.Store(true)
+		if failures := p.countFailures(20*time.Millisecond, put(c)); failures > 2 {
+			p.Errorf("%d writes failed at a dark replica", failures)
+		}
+	})
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.cutOff("a:1")
+		if failures := p.countFailures(450*time.Millisecond, put(p.connect())); failures > 2 {
+			p.Errorf("%d writes failed at a replica that is cut off", failures)
+		}
+	})
+}
+
+func TestAnswersThatNeedNoMajorityKeepNobodyAtACutOffReplica(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.cutOff("a:1")
+		p.answers(pb.Maintenance_Status_FullMethodName, always)
+		c := p.connect()
+		go func() {
+			for p.Context().Err() == nil {
+				_, _ = pb.NewMaintenanceClient(c.ActiveConnection()).Status(p.Context(), new(pb.StatusRequest))
+				select {
+				case <-time.After(100 * time.Millisecond):
+				case <-p.Context().Done():
+				}
+			}
+		}()
+		if failures := p.countFailures(5*time.Second, put(c)); failures > 0 {
+			p.Errorf("%d writes failed", failures)
+		}
+		began := time.Now()
+		p.check(put(c)(p.Context()))
+		if time.Since(began) > 0 {
+			p.Errorf("it has not moved: a write took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAWriteGetsPastTwoReplicasThatAreCutOff(t *testing.T) {
+	perform(t, []string{"a:1", "b:1", "c:1"}, func(p *play) {
+		p.cutOff("a:1", "b:1")
+		c := p.connect()
+		time.Sleep(time.Minute)
+		p.actors["c:1"].down.Store(true) // so that the first hedge goes to the other
+		go func() {
+			for dials := len(p.dialled()); !slices.Contains(p.dialled()[dials:], "b:1"); {
+				time.Sleep(time.Millisecond)
+			}
+			p.actors["c:1"].down.Store(false)
+		}()
+		began := time.Now()
+		if err := put(c)(p.Context()); err != nil || time.Since(began) > 5*time.Second {
+			p.Errorf("the write took %v, with %v", time.Since(began), err)
+		}
+	})
+}
+
+// Slow reads have used up the allowance for hedges.
+func TestAWriteIsHedgedInTheEndWithNoAllowanceLeft(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		var slow atomic.Bool
+		p.IdleProbe = time.Second
+		p.cutOff("a:1")
+		p.answers(pb.KV_Range_FullMethodName, func(*actor, context.Context) error {
+			if slow.Load() {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return nil
+		})
+		c := p.connect()
+		slow.Store(true)
+		for range 12 {
+			_, err := c.Get(p.Context(), "k")
+			p.check(err)
+		}
+		began := time.Now()
+		if err := put(c)(p.Context()); err != nil || time.Since(began) > 2*time.Second {
+			p.Errorf("the write took %v, with %v", time.Since(began), err)
+		}
+	})
+}
+
+// Promises: trouble-4.
+func TestOneCallersLostRightMovesNobody(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		var revoked atomic.Bool
+		p.watches(func(_ *actor, call grpc.ServerStream, request *pb.WatchRequest) error {
+			if revoked.Swap(true) {
+				return call.SendMsg(refusedWatch(rpctypes.ErrGRPCPermissionDenied))
+			}
+			_ = confirm(call, request)
+			time.Sleep(time.Second)
+			return status.Error(codes.Unavailable, "resume it")
+		})
+		stream := p.watch(p.Context(), p.connect().ActiveConnection(), new(pb.WatchCreateRequest))
+		dials := len(p.dialled())
+		_, err := stream.Recv()
+		time.Sleep(time.Second)
+		if err == nil || len(p.dialled()) > dials {
+			p.Errorf("the stream ended with %v, after dials of %v", err, p.dialled()[dials:])
+		}
+	})
+}
+
+// Promises: api-6.
+func TestAnIdleStreamHearsThatThereIsNoLeader(t *testing.T) {
+	perform(t, []string{"a:1"}, func(p *play) {
+		lost := time.Now().Add(time.Minute)
+		p.parts[pb.Lease_LeaseKeepAlive_FullMethodName] = func(*actor, grpc.ServerStream) error {
+			time.Sleep(time.Until(lost))
+			return rpctypes.ErrGRPCNoLeader
+		}
+		ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(p.Context()), 70*time.Second)
+		defer cancel()
+		stream, err := pb.NewLeaseClient(p.newConn()).LeaseKeepAlive(ctx)
+		p.check(err)
+		if _, err := stream.Recv(); rpctypes.ErrorDesc(err) != rpctypes.ErrNoLeader.Error() {
+			p.Errorf("the stream ended with %v", err)
+		}
+	})
+}
+
+func TestAWaitForALockEndsOnlyAtAReplicaThatWasLeftAndIsCutOff(t *testing.T) {
+	const lock = "/v3lockpb.Lock/Lock"
+	for _, staysCutOff := range []bool{true, false} {
+		perform(t, []string{"a:1", "b:1"}, func(p *play) {
+			p.cutOff("a:1")
+			p.answers(lock, func(_ *actor, ctx context.Context) error {
+				select {
+				case <-time.After(time.Minute):
+				case <-ctx.Done():
+				}
+				return nil
+			})
+			p.answers(pb.Auth_AuthStatus_FullMethodName, func(a *actor, _ context.Context) error {
+				if staysCutOff && a.address == "a:1" {
+					return rpctypes.ErrGRPCTimeout
+				}
+				return nil
+			})
+			c := p.connect()
+			time.AfterFunc(time.Second, func() { _ = put(c)(p.Context()) })
+			err := c.ActiveConnection().Invoke(p.Context(), lock, new(emptypb.Empty), new(emptypb.Empty))
+			if (status.Code(err) == codes.Unavailable) != staysCutOff {
+				p.Errorf("cut off: %v. The wait ended with %v", staysCutOff, err)
+			}
+		})
+	}
+}
+
+// Promises: client-3.
+func TestSerializableReadsGoOnAfterAMoveWithNoMajority(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		revision        int64
+		denied, answers bool
+	}{{"current", 2, false, true}, {"behind", 1, false, false}, {"perhaps behind on rights", 2, true, false}} {
+		perform(t, []string{"a:1", "b:1"}, func(p *play) {
+			p.answers(pb.KV_Put_FullMethodName, func(*actor, context.Context) error { return rpctypes.ErrGRPCPermissionDenied })
+			p.parts[pb.KV_Range_FullMethodName] = func(a *actor, call grpc.ServerStream) error {
+				var request pb.RangeRequest
+				switch _ = call.RecvMsg(&request); {
+				case a.address == "a:1":
+					return call.SendMsg(&pb.RangeResponse{Header: header(2)})
+				case request.Serializable:
+					return call.SendMsg(&pb.RangeResponse{Header: header(c.revision)})
+				}
+				return rpctypes.ErrGRPCTimeout
+			}
+			store := p.connect()
+			if c.denied {
+				_ = put(store)(p.Context())
+			}
+			p.actors["a:1"].kill()
+			ctx, cancel := context.WithTimeout(p.Context(), time.Second)
+			defer cancel()
+			if _, err := store.Get(ctx, "k", clientv3.WithSerializable()); (err == nil) != c.answers {
+				p.Errorf("at a replica that is %s, the read got %v", c.name, err)
+			}
+		})
+	}
+}
+
+func TestADarkReplicaIsLeftWithinASecondOnceACongestionIsOver(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, c *client.Client) {
+		s.congested.Store(true)
+		for range 10 {
+			timeRead(t, c, new(pb.RangeRequest))
+			time.Sleep(time.Second)
+		}
+		s.congested.Store(false)
+		time.Sleep(5 * time.Second)
+		timeRead(t, c, new(pb.RangeRequest))
+		s.used.Load().dark.Store(true)
+		if took := timeRead(t, c, &pb.RangeRequest{RangeEnd: []byte("z")}); took >= time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package proxy
+
+// While the store is down, each call waits in the proxy until its deadline. So a request is read only if there is room
+// for it, and is refused at once otherwise: even one that is unread holds up to a window.
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	// roomBytes is for all large requests together. It is above what a replica takes of one.
+	roomBytes = 64 << 20
+	// Requests of up to smallBytes, such as keep-alives and reads, are never refused for the bytes of the large.
+	// mostSmall of them are what the largest fleet's API server makes during an election.
+	smallBytes, mostSmall = 1 << 10, 1 << 15
+	// loginBytes bounds the one request that needs no token.
+	loginBytes = 16 << 10
+)
+
+var (
+	errCompressed = status.Error(codes.Unimplemented, "swapline: the proxy takes no compressed request")
+	errUnsized    = status.Error(codes.Internal, "swapline: this version of gRPC does not tell a request's size")
+)
+
+type budget struct {
+	largeBytes atomic.Int64
+	// Writes that wait have a count of their own, so that they keep out no read or keep-alive.
+	smallWrites, otherSmall atomic.Int64
+}
+
+// A wireStream is gRPC's own stream of a call. Its RecvMsg would take in a whole message before telling the size.
+type wireStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(bytes int) (mem.BufferSlice, error)
+}
+
+// receive reads a caller's next request, which has its room until release. It returns io.EOF after the last.
+func (b *budget) receive(caller grpc.ServerStream, method string, into proto.Message) (release func(), _ error) {
+	wire, ok := grpc.ServerTransportStreamFromContext(caller.Context()).(wireStream)
+	if !ok {
+		return nil, errUnsized
+	}
+	var header [5]byte
+	if err := wire.ReadMessageHeader(header[:]); errors.Is(err, io.EOF) {
+		return nil, io.EOF
+	} else if err != nil {
+		return nil, cutShort(err)
+	}
+	if header[0] != 0 {
+		return nil, errCompressed
+	}
+	size := int64(binary.BigEndian.Uint32(header[1:]))
+	release, err := b.reserve(method, size)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := wire.Read(int(size))
+	if err == nil {
+		err = newBacklogCodec().Unmarshal(encoded, into)
+		encoded.Free()
+	}
+	if err != nil {
+		release()
+		return nil, cutShort(err)
+	}
+	return release, nil
+}
+
+func cutShort(err error) error {
+	return status.Errorf(codes.InvalidArgument, "swapline: the request cannot be read: %v", err)
+}
+
+func (b *budget) reserve(method string, size int64) (release func(), _ error) {
+	used, charge, limit := &b.otherSmall, int64(1), int64(mostSmall)
+	switch {
+	case size > roomBytes, size > loginBytes && method == pb.Auth_Authenticate_FullMethodName:
+		return nil, rpctypes.ErrGRPCRequestTooLarge
+	case size > smallBytes:
+		used, charge, limit = &b.largeBytes, size, roomBytes
+	case method != pb.KV_Range_FullMethodName && method != pb.Lease_LeaseKeepAlive_FullMethodName:
+		used = &b.smallWrites
+	}
+	if used.Add(charge) > limit {
+		used.Add(-charge)
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return func() { used.Add(-charge) }, nil
+}

@@ -1,0 +1,72 @@
+package proxy_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/swapline/swapline/client"
+	"github.com/swapline/swapline/internal/proxy"
+)
+
+// Promises: client-15.
+func TestOnlySoManyBytesWaitForAStoreThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		listener := bufconn.Listen(1 << 20)
+		down := func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("the store is down") }
+		config := client.Config{Endpoints: []string{"a:1"}, Dial: down, Logger: slog.New(slog.DiscardHandler)}
+		running.Go(func() { _ = proxy.Serve(ctx, config, false, listener) }) // its callers would see a failure
+		conn, err := grpc.NewClient("passthrough:///proxy", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+
+		const puts = 80
+		large := &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 1<<20)}
+		for range 2 { // the room comes back
+			brief, cancel := context.WithTimeout(ctx, 10*time.Second)
+			var waiting atomic.Int32
+			for range puts {
+				running.Go(func() {
+					waiting.Add(1)
+					if _, err := pb.NewKVClient(conn).Put(brief, large); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+						waiting.Add(-1)
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			if waiting.Load() != 63 {
+				t.Errorf("%d of %d puts of over 1 MiB wait", waiting.Load(), puts)
+			}
+			login := &pb.AuthenticateRequest{Password: strings.Repeat("x", 100<<10)}
+			if _, err := pb.NewAuthClient(conn).Authenticate(brief, login); !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
+				t.Errorf("a large login got %v", err)
+			}
+			_, err := pb.NewKVClient(conn).Range(brief, new(pb.RangeRequest))
+			if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+				t.Error("a read was refused for the others' bytes")
+			}
+			cancel()
+			time.Sleep(time.Second)
+		}
+	})
+}
