@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,7 +18,7 @@ type statusCommand struct {
 	Timeout time.Duration `default:"3s" help:"How long to wait for an answer."`
 	For     time.Duration `help:"Time the syncs of logs for this long (default: since each replica started)."`
 	JSON    bool          `name:"json" help:"Print JSON instead of a table."`
-	Check   bool          `help:"Also fail if the cluster cannot take writes."`
+	Check   bool          `help:"Also fail if the cluster cannot take writes, or the endpoints are of several."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -40,6 +41,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	if err := c.print(cluster); err != nil || !c.Check {
 		return err
+	}
+	if errors.Is(err, status.ErrSeveralClusters) {
+		return status.ErrSeveralClusters
 	}
 	return cluster.Writable()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -221,8 +222,8 @@ func (m *mirror) scratchFile() (*os.File, error) {
 // A snapshot is one that etcd has just sent.
 type snapshot struct {
 	backup.EtcdSnapshot
-	// mayBeRestored is set unless its member is known to have run all along since it had the mirror's history.
-	mayBeRestored bool
+	// proven is the revision through which its member is known to have the mirror's history.
+	proven int64
 }
 
 func (m *mirror) withSnapshot(
@@ -234,13 +235,15 @@ func (m *mirror) withSnapshot(
 	}
 	defer file.Close()
 	buffer := bufio.NewWriterSize(file, entryBytes)
-	mayHaveRestarted, err := m.etcd.Snapshot(ctx, buffer, progress)
+	proven, err := m.etcd.Snapshot(ctx, buffer, progress)
 	if err := cmp.Or(err, buffer.Flush()); err != nil {
 		return fmt.Errorf("fetch a snapshot: %w", err)
 	}
-	inDoubt := m.cleared.Load() < m.etcd.Doubts() // or else no connection has broken since the last comparison
+	if m.cleared.Load() >= m.etcd.Doubts() { // no connection has broken since the last comparison
+		proven = math.MaxInt64
+	}
 	return backup.ReadEtcd(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), func(s backup.EtcdSnapshot) error {
-		return read(snapshot{s, inDoubt && mayHaveRestarted})
+		return read(snapshot{s, proven})
 	})
 }
 

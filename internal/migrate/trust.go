@@ -6,7 +6,7 @@ package migrate
 import (
 	"context"
 	"encoding/json"
-	"maps"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -15,35 +15,33 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// startTimesFile has [etcd.StartTimes] as JSON. It is not synced: to lose it only brings more doubt.
-const startTimesFile = "etcd-processes.json"
+// marksFile has [etcd.Marks] as JSON. It is not synced: to lose it only brings more doubt.
+// Release 6 kept times of start under the same name, which read as none.
+const marksFile = "etcd-processes.json"
 
-func (m *mirror) startTimesPath() string {
-	return filepath.Join(m.opts.Store.Dir.Path(), startTimesFile)
-}
+func (m *mirror) marksPath() string { return filepath.Join(m.opts.Store.Dir.Path(), marksFile) }
 
 // recallTrust takes over what an earlier run of this replica has noted, if that can be read.
 func (m *mirror) recallTrust() {
-	var times etcd.StartTimes
-	stored, err := os.ReadFile(m.startTimesPath())
-	if err == nil && json.Unmarshal(stored, &times) == nil {
-		m.etcd.Recall(times)
+	var marks etcd.Marks
+	stored, err := os.ReadFile(m.marksPath())
+	if err == nil && json.Unmarshal(stored, &marks) == nil {
+		m.etcd.Recall(marks)
 	}
 }
 
-// trust takes processes that were seen before etcd was found to have the mirror's history.
-func (m *mirror) trust(seen etcd.Processes) {
+// trust takes processes that were seen before etcd was found to have the mirror's history through a revision.
+func (m *mirror) trust(ctx context.Context, seen etcd.Processes, revision int64) {
 	m.trusting.Lock()
 	defer m.trusting.Unlock()
-	before := m.etcd.StartTimes()
 	m.etcd.Trust(seen)
-	after := m.etcd.StartTimes()
-	if maps.Equal(before, after) {
-		return
-	}
-	encoded, err := json.Marshal(after)
+	m.etcd.LeaveMarks(ctx, seen, fmt.Sprintf("swapline-%x", m.opts.Store.Identity().Member), revision)
+	encoded, err := json.Marshal(m.etcd.Marks())
 	if err == nil {
-		err = os.WriteFile(m.startTimesPath(), encoded, 0o600)
+		err = os.WriteFile(m.marksPath()+".new", encoded, 0o600)
+	}
+	if err == nil {
+		err = os.Rename(m.marksPath()+".new", m.marksPath())
 	}
 	if err != nil {
 		m.opts.Logger.Warn("cannot note etcd's processes", "error", err)
@@ -55,14 +53,14 @@ func (m *mirror) tendTrust(ctx context.Context, confirm func(context.Context) er
 	follows := func(r state.Migration) bool { return r.Phase == state.Following }
 	for m.awaitRecord(ctx, follows) && ctx.Err() == nil {
 		asking, cancel := context.WithTimeout(ctx, lookLimit)
-		seen := m.etcd.Processes(asking)
+		seen, revision := m.etcd.Processes(asking), m.mark().Revision
 		if confirm(asking) == nil {
-			m.trust(seen)
+			m.trust(ctx, seen, revision)
 		}
 		cancel()
 		wait.Sleep(ctx, trustPause)
 	}
 	if !m.Active() {
-		_ = os.Remove(m.startTimesPath()) // there may be none
+		_ = os.Remove(m.marksPath()) // there may be none
 	}
 }

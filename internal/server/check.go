@@ -23,6 +23,7 @@ func (s Server) Check(ctx context.Context, snapshot string) error {
 	ports := append(s.clientPorts(), portsOf("--listen-peer-urls", set.ListenPeerURLs)...)
 	authOn, err := datadir.Foresee(set.DataDir)
 	problems := []error{err, checkClashes(ports), s.Certificates.CheckDates(), s.checkVotersListed()}
+	problems = append(problems, s.checkImported())
 	if set.CounterDir != "" && voter { // a read replica keeps no counter
 		if err := counterfile.Check(set.CounterDir, datadir.LiveIn(set.DataDir).Log()); err != nil {
 			problems = append(problems, fmt.Errorf("--counter-dir: %w", err))
@@ -32,6 +33,10 @@ func (s Server) Check(ctx context.Context, snapshot string) error {
 		status, err := backup.Inspect(ctx, snapshot, true)
 		authOn = status.AuthEnabled
 		problems = append(problems, err, datadir.CheckAccess(set.DataDir, voter), backup.RequireEmpty(set.DataDir), s.tryPorts(ports))
+		if err == nil && !set.StartsAsReadReplica() {
+			voters, err := backup.EtcdVotersIn(ctx, snapshot)
+			problems = append(problems, err, voters.RequireMajority(set.Voters))
+		}
 		if err := status.CheckRewritable(set.Limits()); err != nil {
 			s.Logger.Warn("a key in the snapshot can be read, but not written again", "reason", err)
 		}
@@ -58,6 +63,15 @@ func (s Server) checkVotersListed() error {
 	}
 	return errors.New("--store-id is set, and neither --initial-cluster nor --follow is: " +
 		"list every voter in --initial-cluster, even if this is the only one")
+}
+
+// checkImported fails if the disk has a snapshot of etcd, and would bootstrap with a minority of that one's voters.
+func (s Server) checkImported() error {
+	id, _ := datadir.LiveIn(s.Settings.DataDir).Identity() // there is none before the first start
+	if id.Seed == nil || id.Cluster != 0 || s.Settings.StartsAsReadReplica() {
+		return nil
+	}
+	return id.Seed.EtcdVoters.RequireMajority(s.Settings.Voters)
 }
 
 // tryPorts lets a port in use pass, since the server that is to be replaced has it.

@@ -56,6 +56,9 @@ func Mount(mux *http.ServeMux, survey func(context.Context) Cluster) {
 	})
 }
 
+// ErrSeveralClusters is wrapped by the error of [Fetch] if the answers could not all be merged.
+var ErrSeveralClusters = errors.New("the endpoints are of several clusters")
+
 // Fetch asks every endpoint and merges the answers. It returns what it has even
 // with an error: a Cluster with no replicas means that nobody answered.
 func Fetch(ctx context.Context, client *http.Client, endpoints []string) (Cluster, error) {
@@ -72,7 +75,8 @@ func Fetch(ctx context.Context, client *http.Client, endpoints []string) (Cluste
 			merged.ID = answer.ID
 		}
 		if answer.ID != "" && answer.ID != merged.ID {
-			failures[i] = fmt.Errorf("%s is in cluster %s, not %s", endpoints[i], printable(answer.ID), printable(merged.ID))
+			failures[i] = fmt.Errorf("%w: %s is in cluster %s, not %s",
+				ErrSeveralClusters, endpoints[i], printable(answer.ID), printable(merged.ID))
 			continue
 		}
 		merged.Store = cmp.Or(merged.Store, answer.Store)

@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
-// ampleRoom under etcd's quota is more than any request can ask for.
+// ampleRoom under etcd's quota leaves its file room to grow until the fence is up.
 const ampleRoom = 64 << 20
 
 // RequireRoom returns why a fence might not hold.
@@ -37,7 +37,8 @@ func (c *Cluster) RequireRoom(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("etcd 3.5 would drop its fence on reaching its quota, and %w. Have every member up, "+
-			"in --migrate-from, serving /metrics there, and with a --quota-backend-bytes 64 MiB above its file's size", err)
+			"in --migrate-from, serving /metrics there, with a --quota-backend-bytes 64 MiB above its file's size, "+
+			"and with a --max-request-bytes well below that room", err)
 	}
 	return nil
 }
@@ -63,18 +64,19 @@ func (c *Cluster) requireAllHeard(ctx context.Context) error {
 }
 
 func (c *Cluster) requireRoomAt(ctx context.Context, m *member) error {
-	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+	asking, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
-	its, err := c.metricsOf(ctx, m)
+	its, err := c.metricsOf(asking, m)
 	if err != nil {
 		return fmt.Errorf("a member's quota cannot be read (%w)", err)
 	}
 	size, quota := m.status.Load().DbSize, int64(its.gauge("etcd_server_quota_backend_bytes"))
-	quotaIsOff := quota < 0
-	if !quotaIsOff && quota <= size+ampleRoom {
+	if quotaIsOff := quota < 0; quotaIsOff {
+		return nil
+	} else if quota <= size+ampleRoom {
 		return fmt.Errorf("%s has a file of %d bytes under a quota of %d", m.url, size, quota)
 	}
-	return nil
+	return requireSmallerRequests(ctx, m, quota-size)
 }
 
 // RaiseFence raises a fence under an ID.

@@ -31,6 +31,7 @@ type member struct {
 	metricsConnections atomic.Int64
 	// trusted is the last of its processes that was known to have the mirror's history.
 	trusted atomic.Pointer[process]
+	mark    atomic.Pointer[Mark]
 	// received counts the bytes of all its connections.
 	received atomic.Int64
 }

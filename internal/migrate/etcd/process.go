@@ -16,7 +16,14 @@ func (c *Cluster) processOf(ctx context.Context, m *member) process {
 	ctx, cancel := context.WithTimeout(ctx, processLimit)
 	defer cancel()
 	its, err := c.metricsOf(ctx, m)
-	if err != nil || its.gauge("etcd_server_has_leader") == 0 {
+	if err != nil {
+		return process{}
+	}
+	return processIn(its, m)
+}
+
+func processIn(its metrics, m *member) process {
+	if its.gauge("etcd_server_has_leader") == 0 {
 		return process{}
 	}
 	return process{its.gauge("process_start_time_seconds"), m.metricsConnections.Load()}
@@ -42,39 +49,6 @@ func (c *Cluster) Trust(seen Processes) {
 			m.trusted.Store(&seen.running[i])
 		}
 	}
-}
-
-// StartTimes has the time at which each trusted process started, by its member's URL.
-type StartTimes map[string]float64
-
-// StartTimes returns what [Cluster.Recall] takes.
-func (c *Cluster) StartTimes() StartTimes {
-	times := StartTimes{}
-	for _, m := range c.members {
-		if trusted := m.trusted.Load(); trusted != nil {
-			times[m.url] = trusted.started
-		}
-	}
-	return times
-}
-
-// Recall takes what an earlier run of this replica knew. That says which members have not restarted. It spares no
-// comparison of keys, since the connections are gone.
-func (c *Cluster) Recall(times StartTimes) {
-	for _, m := range c.members {
-		if started := times[m.url]; started != 0 {
-			m.trusted.Store(&process{started: started, connection: lostConnection})
-		}
-	}
-}
-
-// lostConnection is the number of none.
-const lostConnection = -1
-
-// mayHaveRestarted is false if a member still runs its trusted process.
-func (c *Cluster) mayHaveRestarted(ctx context.Context, m *member) bool {
-	trusted := m.trusted.Load()
-	return trusted == nil || trusted.started != c.processOf(ctx, m).started
 }
 
 func (c *Cluster) trusts(ctx context.Context, m *member) bool {

@@ -41,6 +41,12 @@ const (
 	processLimit = 500 * time.Millisecond
 )
 
+// For size.go.
+const (
+	// trialsLimit is how long a member has to take or refuse all the trial requests.
+	trialsLimit = 30 * time.Second
+)
+
 // For renew.go.
 const (
 	// overduePause is how long a keep-alive goes unanswered before etcd is asked whether its lease is overdue.

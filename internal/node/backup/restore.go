@@ -159,6 +159,12 @@ func (site Site) Restore(ctx context.Context, path string, opts Options) (mark b
 		return mark, err
 	}
 	seed := datadir.Seed{Peers: opts.Founders, Raise: !opts.KeepRevision, Bump: int64(opts.BumpRevision), Seen: opts.SeenRevision, Store: opts.Store}
+	if len(seed.Peers) == 0 {
+		seed.EtcdVoters, err = s.etcdVoters()
+		if err != nil {
+			return mark, err
+		}
+	}
 	if seed.Contents, err = work.Contents(ctx); err != nil {
 		return mark, err
 	}

@@ -34,6 +34,8 @@ type Seed struct {
 	// Peers maps each founder's name to its peer URLs. When empty, the
 	// replica's flags say.
 	Peers map[string][]string `json:",omitempty"`
+	// EtcdVoters is set if the file came from etcd, and Peers is empty.
+	EtcdVoters EtcdVoters `json:",omitempty"`
 	// Raise has the cluster start above any revision that clients have seen,
 	// as the file may lack writes that were acknowledged.
 	Raise bool `json:",omitempty"`

@@ -53,3 +53,6 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [reads-take-no-relay](reads-take-no-relay.md) | Before the cut, no read went round a broken link to the leader | fixed |
 | [nameless-login](nameless-login.md) | A login with no name is not checked by etcd | not a bug |
 | [dark-follower-costs-leases](dark-follower-costs-leases.md) | A follower of etcd that went dark cost the fleet its short leases | replaced |
+| [start-time-proved-nothing](start-time-proved-nothing.md) | An etcd that was rolled back with its memory passed for one that deleted keys | fixed |
+| [large-put-lifts-the-fence](large-put-lifts-the-fence.md) | A put of over 64 MiB lifted the fence of etcd 3.5 | fixed |
+| [stale-list-makes-three-stores](stale-list-makes-three-stores.md) | A move by a snapshot started three stores from etcd's stale settings | fixed |

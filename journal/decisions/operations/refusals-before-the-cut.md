@@ -41,7 +41,7 @@ A [restore with no trace](../../bugs/following-etcd/restore-that-looks-like-a-de
 
 A key that was overwritten, or whose deletion is still in the history, has not vanished. A first copy is exempt, since no client has seen it.
 
-**Cost:** a sound migration ends if Swapline is away across a compacted deletion while etcd restarts, or serves no metrics. **Left:** an etcd that is reverted with its memory keeps its time of start.
+**Cost:** a sound migration ends if Swapline is away across a compacted deletion while etcd restarts, or serves no metrics. An etcd that is reverted with its memory keeps its time of start, so [a mark has replaced that](../../bugs/following-etcd/start-time-proved-nothing.md).
 
 **Tests** (lab/migrationtest). `TestLockAndCampaignAreRefusedUntilTheCut`, `TestAnEtcd35IsNotFencedUntilItHasRoom`, `TestAnEtcd35WhoseThawHasLeftItsLogIsNotConfirmed` and `TestAMirrorNoticesARestoreThatHasLeftNoTrace` each failed before.
 `TestARestartOfEtcdInAGapEndsNoMigrationIfNoKeyHasVanished` guards the other side.

@@ -1,0 +1,92 @@
+//go:build external
+
+package migrationtest
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/cluster"
+)
+
+// Promises: move-2.
+func TestAMirrorNoticesARollbackWithMemoryThatLooksLikeADeletion(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	m.writeAndCompact("old", 1)
+	backup := filepath.Join(t.TempDir(), "etcd.db")
+	m.check(m.etcd.Node(0).SaveBackup(m.ctx, backup))
+	old := m.client(m.etcd)
+	m.ok(old.Put(m.ctx, "new", ""))
+	m.follow(1, from(m.withOneStartTime()))
+	m.ours.KillAll()
+
+	m.restoreEtcd(backup, "")
+	m.writeAndCompact("later", 3)
+	old = m.client(m.etcd)
+	for range 200 { // entries with no revision, so that the snapshot has no trace of the restore
+		m.ok(old.Delete(m.ctx, "absent"))
+	}
+	m.check(m.ours.StartAll())
+	m.soon(func(ctx context.Context) error {
+		if read, err := pb.NewKVClient(m.ours.Node(0).Conn()).Range(ctx, &pb.RangeRequest{Key: []byte("new")}); err == nil {
+			t.Fatalf("a linearizable read found %d keys", read.Count)
+		}
+		return m.run(true, "etcd has gone back", "status")
+	})
+}
+
+// withOneStartTime returns a URL that leads to etcd, whose metrics are true but for the time of its start.
+// A restore then looks like a rollback of its machine with its memory, to before the mirror began.
+func (m *move) withOneStartTime() string {
+	target, err := url.Parse(m.etcd.Node(0).ClientURL)
+	m.check(err)
+	calls, plainHTTP2 := httputil.NewSingleHostReverseProxy(target), new(http.Protocols)
+	plainHTTP2.SetUnencryptedHTTP2(true)
+	calls.Transport, calls.FlushInterval = &http.Transport{Protocols: plainHTTP2}, -1
+	calls.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	startTime := regexp.MustCompile(`(?m)^process_start_time_seconds .*$`)
+	pages := http.NewServeMux()
+	pages.Handle("/", calls)
+	pages.HandleFunc("/metrics", func(w http.ResponseWriter, _ *http.Request) {
+		var text strings.Builder
+		if response, err := http.Get(target.String() + "/metrics"); err == nil { //nolint:noctx // etcd is local
+			_, _ = io.Copy(&text, response.Body) // a part of them fails to parse
+			_ = response.Body.Close()
+		}
+		fmt.Fprint(w, startTime.ReplaceAllString(text.String(), "process_start_time_seconds 1"))
+	})
+	both := *plainHTTP2
+	both.SetHTTP1(true)
+	server := httptest.NewUnstartedServer(pages)
+	server.Config.Protocols = &both
+	server.Start()
+	m.t.Cleanup(func() { _ = server.Config.Close() })
+	return server.URL
+}
+
+// Promises: move-1, move-3.
+func TestAnEtcd35ThatTakesRequestsAsLargeAsItsRoomIsNotFenced(t *testing.T) {
+	limit := "--max-request-bytes=100000000"
+	flags := func(int) []string { return []string{"--quota-backend-bytes=70000000", limit} }
+	m := newMove(t, cluster.Options{Size: 1, Command: []string{"etcd-3.5"}, NodeFlags: flags})
+	m.ok(m.client(m.etcd).Put(m.ctx, "k/held", ""))
+	m.follow(1)
+	m.requireNoCut("the --max-request-bytes of")
+
+	limit = "--max-request-bytes=33554432"
+	m.check(m.etcd.Node(0).Restart())
+	m.requireEtcdGoesOn()
+	m.cut("--ignore-clients")
+	m.requireFenced(m.client(m.etcd), 1)
+}
