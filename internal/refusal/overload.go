@@ -35,12 +35,15 @@ const (
 	Gateway
 	// CutOver is a write that waited too long for a migration's cut-over.
 	CutOver
+	// Switch is a very large write during a switch of regions.
+	Switch
 	overloadCount
 )
 
 var overloadNames = [overloadCount]string{
 	Flood: "flood", Throttle: "throttle", Writes: "writes", Window: "window", Memory: "memory",
 	Congestion: "congestion", Logins: "logins", LeaseQueries: "lease_queries", Gateway: "gateway", CutOver: "cut_over",
+	Switch: "switch",
 }
 
 // overloads belongs to the process, so that a package can refuse without a registry of metrics.

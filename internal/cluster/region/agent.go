@@ -49,6 +49,8 @@ type Options struct {
 	Working func() bool
 	// Commit returns once this replica has applied a command.
 	Commit func(context.Context, state.Command) error
+	// InJob reports whether a very large write is being applied.
+	InJob func() bool
 	// Stop ends the replica at once.
 	Stop   func(error)
 	Logger *slog.Logger

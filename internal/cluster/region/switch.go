@@ -104,6 +104,9 @@ func (s *switcher) step(ctx context.Context) error {
 	case moveWait:
 		return nil
 	case moveAdd:
+		if s.InJob() { // each of its steps is still quick, and clients may begin no other
+			return nil
+		}
 		m.ID, s.since = datadir.NewID(), time.Now()
 		err = s.change(ctx, state.MemberChange{Kind: state.MemberAdd, Member: m})
 	case moveLead:

@@ -28,8 +28,11 @@ func (a *Agent) Vet(ctx context.Context, others []string) error {
 	}
 	callersHeard := time.Now().Add(callerWait)
 	cards := a.survey(ctx, regions.Standby.Replicas, regions.Primary.Replicas)
-	if why := (patrol{a}).judge(ctx, cards); why != nil || a.Node == nil || regions.Standby.Name == "" {
+	if why := (patrol{a}).judge(ctx, cards); why != nil {
 		return why
+	}
+	if id := a.Store.Identity(); a.Node == nil || regions.Standby.Name == "" || id.Cluster == 0 || id.Promoting() {
+		return nil
 	}
 	// A promotion takes most of the standby, whose places may have gone to other machines since. Those would call.
 	follows := func(c card) bool {

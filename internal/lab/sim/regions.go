@@ -81,7 +81,13 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 			for range 3 {
 				t.switchAmidTrouble()
 			}
+			if t.Heirs {
+				t.switchWithHeir()
+			}
 		}))
+		if t.Heirs {
+			t.forceAndReplace()
+		}
 		for range 2 {
 			pick(o.random, []func(){t.losePrimary, t.losePrimary, t.splitInSwitch})()
 		}

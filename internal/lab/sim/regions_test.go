@@ -18,3 +18,15 @@ func TestRegionSeeds(t *testing.T) {
 		})
 	}
 }
+
+// Promises: replace-2, region-2.
+func TestSeedsWithHeirs(t *testing.T) {
+	for faults, seed := range map[string]uint64{regionsName: 4, restoreBesideHeirs.Name: 2} {
+		t.Run(faults, func(t *testing.T) {
+			t.Parallel()
+			if _, err := runSeed(t.Context(), seed, faults); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

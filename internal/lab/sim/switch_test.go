@@ -4,16 +4,18 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/swapline/swapline/internal/cluster/region"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 )
 
@@ -81,18 +83,32 @@ func TestSoleVoterThatIsRevertedToBeforeASwitchDoesNotServeAlone(t *testing.T) {
 	})
 }
 
-// With steps that start at one key, this deletion takes as many commits as a very large one.
+// With steps that start at one key, each of these large deletions takes as many commits as a very large one.
+//
+// Promises: region-1.
 func TestLargeDeletionPausesWritesForUnder2sInASwitch(t *testing.T) {
+	const keys, perTxn = 10_000, 100
 	playStory(t, 3, func(o operator) {
 		r := o.layOutRegions()
-		r.setSmallJobs(1)
+		r.setSmallJobs(math.MaxInt)
 		r.install(torture.Load{})
 		r.register()
 		east := r.primary.machines
 		kv := pb.NewKVClient(east[0].conn())
-		for i := range 4096 {
-			_, err := kv.Put(r.ctx, &pb.PutRequest{Key: fmt.Append(nil, "doomed/", i%2, "/", i)})
+		for i := range 2 * keys / perTxn {
+			txn := new(pb.TxnRequest)
+			for j := range perTxn {
+				put := &pb.PutRequest{Key: fmt.Append(nil, "doomed/", i%2, "/", i, "/", j)}
+				txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+			}
+			_, err := kv.Txn(r.ctx, txn)
 			r.must(err)
+		}
+		deleteHalf := func(ctx context.Context, half int) (int64, error) {
+			reply, err := kv.DeleteRange(ctx, &pb.DeleteRangeRequest{
+				Key: fmt.Append(nil, "doomed/", half), RangeEnd: fmt.Append(nil, "doomed/", half+1),
+			})
+			return reply.GetDeleted(), err
 		}
 		r.promote()
 		r.until(r.standby.machines[2], "get a vote", func() bool {
@@ -101,16 +117,18 @@ func TestLargeDeletionPausesWritesForUnder2sInASwitch(t *testing.T) {
 		ctx, cancel := context.WithTimeout(r.ctx, 20*time.Second)
 		defer cancel()
 		var deletions sync.WaitGroup
-		for half := range 2 {
-			deletions.Go(func() {
-				_, _ = kv.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: fmt.Append(nil, "doomed/", half), RangeEnd: fmt.Append(nil, "doomed/", half+1)}) // only the pause is judged
-			})
+		outcomes := make([]error, 2)
+		for half := range outcomes {
+			deletions.Go(func() { _, outcomes[half] = deleteHalf(ctx, half) })
 		}
-		var fault error
-		if pause := longestGap(ctx, east); pause > longestPause {
-			fault = fmt.Errorf("writes paused for %v", pause)
-		}
+		pause := longestGap(ctx, east)
 		deletions.Wait()
-		knownbug.FailsAtTimes(t, fault)
+		r.require(pause <= longestPause, "writes paused for %v", pause)
+		r.awaitRest()
+		for half, outcome := range outcomes {
+			r.require(errors.Is(outcome, rpctypes.ErrGRPCRequestTooManyRequests), "in the switch, a deletion gives %v", outcome)
+			deleted, err := deleteHalf(r.ctx, half)
+			r.require(deleted == keys, "after the switch, it deletes %d keys: %v", deleted, err)
+		}
 	})
 }

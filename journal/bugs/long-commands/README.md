@@ -52,3 +52,4 @@
 | [renewed-lease-ends-in-a-stall](renewed-lease-ends-in-a-stall.md) | A renewed lease of 3 s ended while writes stalled | fixed |
 | [jobs-prolong-a-write-in-doubt](jobs-prolong-a-write-in-doubt.md) | A write in doubt got no answer while jobs kept running | fixed |
 | [puts-on-a-wide-lease-stop-reads](puts-on-a-wide-lease-stop-reads.md) | Small puts on a lease over many permissions stopped all reads | fixed |
+| [large-write-lengthens-a-switch](large-write-lengthens-a-switch.md) | A very large write paused all writes for over 2 s in a switch of regions | fixed |

@@ -51,7 +51,7 @@ A quick restore was then founded without it, and stopped by it: 1 run in 10 of `
 
 - **Stray writes.** The voters are rolled back from B to A, take writes that only a read replica of A sees, and then return to B. That replica gives way. Its disk is the same as if those writes had come before the restore, which gave them up. The model had to excuse this, so it belongs in the fault model. The disk stays in `kept/`.
 - A read replica that crashes within seconds of a resume may have the new name only in its log, and goes by the old one until it has an upstream again.
-- Two forced promotions of different regions from one cluster are still ordered by their clocks. Both are an operator's word, and the disks of the earlier are kept.
+- Two forced promotions of different regions from one cluster are still ordered by their clocks. Both are an operator's word, and the disks of the earlier are kept. [Both now stop](../../bugs/forked-history/clock-chooses-between-forced-regions.md).
 
 ## Not built
 
