@@ -14,6 +14,19 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "No majority of {{ $labels.job }} can be scraped."}
+      # A pod that cannot be scheduled is no target at all, so the two above miss it.
+      - alert: SwaplineVoterSilent
+        expr: max by (job) (swapline_silent_voters) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A member of {{ $labels.job }} does not hear {{ $value }} of the voters."}
+      - alert: SwaplineJobGone
+        expr: >-
+          count by (job) (present_over_time(swapline_build_info[1d])) unless count by (job) (swapline_build_info)
+          or count by (job) (present_over_time(swapline_shipping_lag_seconds[1d])) unless count by (job) (swapline_shipping_lag_seconds)
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.job }} has no replica or shipper left, so its own alerts cannot fire."}
       - alert: SwaplineNoLeader
         expr: etcd_server_has_leader{job=~".*swapline.*"} == 0
         for: 1m

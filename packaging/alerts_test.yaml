@@ -13,6 +13,19 @@ tests:
       - {series: 'swapline_lease_slowdown{instance="a"}', values: 1+0x14 2 2 1+0x46}
     promql_expr_test:
       - {expr: 'count(max_over_time(ALERTS{alertstate="firing"}[1h]))', eval_time: 1h, exp_samples: []}
+  - name: pods that are no targets any more are missed, and one that restarts is not
+    interval: 1m
+    input_series:
+      - {series: 'swapline_silent_voters{job="lost",instance="a"}', values: 0x4 2+0x30}
+      - {series: 'swapline_silent_voters{job="rolled",instance="a"}', values: 0x24 1+0x5 0x10}
+      - {series: 'swapline_build_info{job="archiver",instance="a"}', values: 1x4 stale}
+      - {series: 'swapline_shipping_lag_seconds{job="shipper",instance="a"}', values: 1x4 stale}
+      - {series: 'swapline_build_info{job="rolled",instance="old address"}', values: 1x4 stale}
+      - {series: 'swapline_build_info{job="rolled",instance="new address"}', values: _x6 1+0x30}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{job="lost"}', value: 1}, {labels: '{job="archiver"}', value: 1}, {labels: '{job="shipper"}', value: 1}]
   - name: read replicas that are down are no lost majority
     interval: 1m
     input_series:

@@ -100,6 +100,8 @@ func New(o Options) *Judge {
 		func() float64 { return metric.Flag(j.Fit()) })
 	declare.GaugeFunc("swapline_stalled", "1 while this replica's log, flusher or applier has stopped and its peers' have not.",
 		func() float64 { return metric.Flag(j.Stalled() != NoPart) })
+	declare.GaugeFunc("swapline_silent_voters", "The other voters that this member does not hear.",
+		func() float64 { return float64(j.MissedVoters()) })
 	return j
 }
 

@@ -454,11 +454,11 @@ func TestTheVotersAreColdUntilAFitOneIsWarm(t *testing.T) {
 func TestAVoterWithNoReportIsMissed(t *testing.T) {
 	play(t, 3, func(w *world) {
 		first := w.members[0]
-		if first.MissesVoter() {
+		if first.MissedVoters() != 0 {
 			w.t.Error("a voter is missed while all report")
 		}
 		first.Forget(w.members[1].id)
-		if !first.MissesVoter() {
+		if first.MissedVoters() != 1 {
 			w.t.Error("a voter with no report is not missed")
 		}
 	})

@@ -97,13 +97,17 @@ func (p *record) follows() bool { return p.Following && p.Applied >= p.floor }
 
 func (p *record) fit() bool { return p.Fit && p.follows() }
 
-// MissesVoter reports whether this is a member that has no recent report from some other voter.
-func (j *Judge) MissesVoter() bool {
+// MissedVoters counts the other voters from which this replica, if it is a member, has no recent report.
+func (j *Judge) MissedVoters() (count int) {
 	s := j.fresh().situation
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	silent := func(id uint64) bool { return id != s.Self && j.find(id).heard.IsZero() }
-	return s.Self != 0 && slices.ContainsFunc(s.Voters, silent)
+	for _, id := range s.Voters {
+		if s.Self != 0 && id != s.Self && j.find(id).heard.IsZero() {
+			count++
+		}
+	}
+	return count
 }
 
 // Follows reports whether another member has caught up, however slow its disk is.

@@ -126,10 +126,31 @@ func TestTheChartOnKubernetes(t *testing.T) {
 			return nil
 		}))
 	})
+	t.Run("rolls voters that all crash", func(t *testing.T) {
+		t.Parallel()
+		c.in(t, "crashing").rollCrashingVoters()
+	})
 	t.Run("takes over from release 5", func(t *testing.T) {
 		t.Parallel()
 		newInstallation(c.in(t, "old")).takeOver()
 	})
+}
+
+// rollCrashingVoters has no kubelet, and pods that fit no node. It only says of them what a kubelet would.
+func (c controlPlane) rollCrashingVoters() {
+	const install = "upgrade --install swapline " + chart + leastValues + " --set nodeSelector.no=node"
+	const crashing = `{"status":{"phase":"Running","containerStatuses":[{"name":"swapline","restartCount":3,` +
+		`"state":{"waiting":{"reason":"CrashLoopBackOff"}}}]}}`
+	c.expect("deployed", c.command("helm", install))
+	for _, pod := range voterPods(5) {
+		c.awaitField("pod/"+pod, ".status.conditions[0].reason", "Unschedulable")
+		c.expect("patched", c.kubectl("patch pod "+pod+" --subresource status --type merge -p "+crashing))
+	}
+	c.expect("deployed", c.command("helm", install+" --set image=swapline:next"))
+	c.start(c.command(chart+"/roll", "swapline"))
+	for _, pod := range voterPods(5) {
+		c.await("swapline:next", func() *exec.Cmd { return c.kubectl("get pod " + pod + " -o jsonpath={..image}") })
+	}
 }
 
 func (i *installation) giveCertificates() {
@@ -207,7 +228,9 @@ func (i *installation) loseEverythingAndRestore() {
 
 	i.set(func() { i.voters = 0 })
 	i.expect("deleted", i.kubectl("delete statefulset swapline --cascade=foreground"))
-	i.expect("deleted", i.kubectl("delete pvc data-"+strings.Join(voterPods(5), " data-")))
+	for _, volume := range []string{" data-", " counter-"} {
+		i.expect("deleted", i.kubectl("delete pvc"+volume+strings.Join(voterPods(5), volume)))
+	}
 	i.runTask("--set task=restore,restore.until=" + revision)
 	i.expect("deployed", i.helm("upgrade", "--install"))
 	i.awaitValue("before the loss", voterPods(5)...)
@@ -246,6 +269,18 @@ func (i *installation) takeOver() {
 	}))
 	if now := i.members(); now != members {
 		i.t.Fatalf("the members %s are now %s", members, now)
+	}
+}
+
+// A volume may be tied to the zone in which it is first used.
+func TestTheChartsTasksUseEveryVolumeOfTheirVoters(t *testing.T) {
+	t.Parallel()
+	c := controlPlane{swap: &swap{t: t, ctx: t.Context()}, home: t.TempDir(), namespace: "default"} // none runs
+	const bucket = " --set archive.enabled=true,archive.bucket=s3://backups/prod,archive.endpoint=https://s3.invalid"
+	for _, task := range []string{"init", "restore,restore.until=100"} {
+		for _, want := range []string{"claimName: data-swapline-0", "claimName: counter-swapline-0"} {
+			c.expect(want, c.command("helm", "template swapline "+chart+leastValues+bucket+" --set task="+task))
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ const (
   status: {allocatable: {cpu: "%[3]d", memory: 1Ti, pods: "100"}}}`
 	volume = `{apiVersion: v1, kind: PersistentVolume, metadata: {name: volume-%d},
   spec: {accessModes: [ReadWriteOnce], capacity: {storage: 1Ti}, csi: {driver: test, volumeHandle: none}}}`
-	volumes = 40
+	volumes = 60
 )
 
 func startControlPlane(t *testing.T) controlPlane {

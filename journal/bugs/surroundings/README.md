@@ -36,3 +36,6 @@
 | [scratch-of-an-archives-reader](scratch-of-an-archives-reader.md) | A check of a bucket filled `--scratch`, and SIGHUP left decrypted data there | fixed |
 | [keygen-run-twice](keygen-run-twice.md) | A second run of the manual's `keygen` line emptied the public key | fixed |
 | [fleet-crashes-a-replica-under-an-address-limit](fleet-crashes-a-replica-under-an-address-limit.md) | Under a limit on address space, a replica died as soon as a fleet connected | fixed |
+| [chart-restore-strands-voters-on-zonal-volumes](chart-restore-strands-voters-on-zonal-volumes.md) | After the chart's restore, most voters could not be scheduled on zonal volumes | fixed |
+| [roll-never-mends-crashing-voters](roll-never-mends-crashing-voters.md) | `chart/roll` waited for ever if two or more voters crashed on a bad value | fixed |
+| [lost-pods-raise-no-alert](lost-pods-raise-no-alert.md) | On Kubernetes, lost voters raised no alert | fixed |

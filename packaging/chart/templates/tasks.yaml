@@ -7,15 +7,18 @@ the volumes were lost, an empty or an old store would take the place of the real
 {{- $restores := eq .Values.task "restore" }}
 {{- range until (ternary (int .Values.voters.count) 1 $restores) }}
 {{- $voter := printf "%s-%d" $.Release.Name . }}
+{{- /* A volume may be tied to the zone or node where it is first used, so the job mounts both of the voter's. */}}
+{{- range $volume, $size := dict "data" $.Values.dataSize "counter" $.Values.voters.counterSize }}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:
-  name: data-{{ $voter }} # the StatefulSet finds it by this name
+  name: {{ $volume }}-{{ $voter }} # the StatefulSet finds it by this name
   namespace: {{ quote $.Release.Namespace }}
   labels: {{- include "swapline.roleLabels" (dict "root" $ "role" "voter") | nindent 4 }}
   annotations: {helm.sh/resource-policy: keep}
-spec: {{- include "swapline.claim" (dict "root" $ "size" $.Values.dataSize) | nindent 2 }}
+spec: {{- include "swapline.claim" (dict "root" $ "size" $size) | nindent 2 }}
+{{- end }}
 ---
 apiVersion: batch/v1
 kind: Job
@@ -55,6 +58,7 @@ spec:
           resources: {{ toJson $.Values.resources }} # a voter's, so that the volume is made where one fits
           volumeMounts:
             - {name: data, mountPath: /var/lib/swapline}
+            - {name: counter, mountPath: /var/lib/counter}
             {{- if $restores }}
             - {name: bucket, mountPath: /etc/bucket}
             - {name: key, mountPath: /etc/restore}
@@ -62,6 +66,8 @@ spec:
       volumes:
         - name: data
           persistentVolumeClaim: {claimName: data-{{ $voter }}}
+        - name: counter
+          persistentVolumeClaim: {claimName: counter-{{ $voter }}}
         {{- if $restores }}
         {{- include "swapline.bucketVolume" $ | nindent 8 }}
         - name: key
