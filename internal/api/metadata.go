@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/batch"
 	"github.com/swapline/swapline/internal/cluster/health"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/identity"
 	"github.com/swapline/swapline/internal/serve/read"
@@ -34,6 +35,9 @@ func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 		name = commonName(call)
 	}
 	c := auth.Present(token, name)
+	if token == "" && name != "" && call.HasURI() && s.replica.Version() >= compat.Seventh {
+		return c.UnlessBlocked(identity.Certified(call))
+	}
 	s.tokens.Use(c)
 	return c
 }

@@ -138,7 +138,8 @@ func TestOpenStreamsEndWithTheirJWTItsKeyOrItsName(t *testing.T) {
 	}
 }
 
-func TestACertificatesURINamesItsHolder(t *testing.T) {
+// startCertifiedFleet also returns a way to make a client whose certificate has a common name and URIs.
+func startCertifiedFleet(t *testing.T, flags ...string) (fleet, func(string, ...string) *clientv3.Client) {
 	authority, address := certstest.Authority(t, "authority"), "https://"+clustertest.FreeAddress(t)
 	own := authority.Issue(t, "replica")
 	f := fleet{harness: start(t, cluster.Options{Size: 1})}
@@ -149,14 +150,48 @@ func TestACertificatesURINamesItsHolder(t *testing.T) {
 	f.access("grant", "fleet", "readwrite", "/s/{user}/")
 	n := f.Node(0)
 	n.Kill()
-	f.expect("start", n.StartWith([]string{
-		"--listen-client-urls", n.ClientURL + "," + address, "--cert-file", own.CertFile, "--key-file", own.KeyFile,
-		"--trusted-ca-file", authority.CertFile, "--client-cert-auth", "--client-cert-uri-auth",
-	}, nil), nil)
+	f.expect("start", n.StartWith(append(flags,
+		"--listen-client-urls", n.ClientURL+","+address, "--cert-file", own.CertFile, "--key-file", own.KeyFile,
+		"--trusted-ca-file", authority.CertFile, "--client-cert-auth",
+	), nil), nil)
 	f.expect("start", n.WaitHealthy(f.ctx), nil)
+	return f, func(name string, uris ...string) *clientv3.Client {
+		secure := authority.Issue(t, name, uris...).Trusting(authority)
+		return f.clientWith(clientv3.Config{Endpoints: []string{address}, TLS: secure})
+	}
+}
+
+// Promises: access-21.
+func TestABlockedURIIsShutOutWhereItGoesByItsCommonName(t *testing.T) {
+	f, certified := startCertifiedFleet(t)
+	f.access("bind", "fleet", "machine")
+	stolen, other := certified("machine", "spiffe://corp/m/1"), certified("machine", "spiffe://corp/m/2")
+	const key = "/s/machine/k"
+	must(stolen.Put(f.ctx, key, "before", clientv3.WithLease(must(stolen.Grant(f.ctx, 600)).ID)))
+	heard := stolen.Watch(f.ctx, key, clientv3.WithCreatedNotify())
+	<-heard
+	ended := make(chan int)
+	go func() {
+		events := 0
+		for response := range heard {
+			events += len(response.Events)
+		}
+		ended <- events
+	}()
+
+	f.access("block", "uri:spiffe://corp/m/1")
+	f.expect("its write", second(stolen.Put(f.ctx, key, "v")), rpctypes.ErrPermissionDenied)
+	f.expect("its read", second(stolen.Get(f.ctx, key)), rpctypes.ErrPermissionDenied)
+	f.expect("another's write", second(other.Put(f.ctx, key, "after")), nil)
+	if events := <-ended; events > 0 || f.ctx.Err() != nil {
+		t.Errorf("its watch went on, and got %d events", events)
+	}
+}
+
+func TestACertificatesURINamesItsHolder(t *testing.T) {
+	f, certified := startCertifiedFleet(t, "--client-cert-uri-auth")
 	put := func(ctx context.Context, name string, uris ...string) error {
-		config := clientv3.Config{Endpoints: []string{address}, TLS: authority.Issue(t, name, uris...).Trusting(authority)}
-		return second(f.clientWith(config).Put(ctx, "/s/uri:spiffe:%2F%2Fcorp%2Fm%2F1/k", "v"))
+		return second(certified(name, uris...).Put(ctx, "/s/uri:spiffe:%2F%2Fcorp%2Fm%2F1/k", "v"))
 	}
 	const first, next = "spiffe://corp/m/1", "spiffe://corp/m/2"
 	f.expect("its own", put(f.ctx, "", first), nil)

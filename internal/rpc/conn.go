@@ -41,6 +41,7 @@ type conn struct {
 	usesLink bool
 	// commonName is from the client's certificate, if chains vouch for one.
 	commonName string
+	hasURI     bool // that certificate has one too
 	chains     [][]*x509.Certificate
 	// polled is what sock.fd points to, outside the simulator. Here it needs no fetch from memory of its own.
 	polled polledFD

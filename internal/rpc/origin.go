@@ -31,6 +31,9 @@ func (o *origin) TLS() (tls.ConnectionState, bool) {
 // CommonName returns the name in the client's verified certificate, or "". It costs far less than TLS.
 func (o *origin) CommonName() string { return o.conn.commonName }
 
+// HasURI reports, as cheaply, whether that certificate has a URI.
+func (o *origin) HasURI() bool { return o.conn.hasURI }
+
 // Eager reports whether the client is sending request after request, so that a
 // delay to one would hold up the rest.
 func (o *origin) Eager() bool { return o.eager.Load() }

@@ -49,7 +49,7 @@ func (n Namer) Known(call *rpc.Stream, token string) (_ auth.Credential, isOutsi
 		}
 		return auth.Invalid, true
 	case token == "" && n.URIs:
-		credential := certified(call)
+		credential := Certified(call)
 		return credential, credential != auth.Credential{}
 	}
 	return auth.Credential{}, false
@@ -84,9 +84,9 @@ func (n Namer) verdict(call *rpc.Stream, token string) *verdict {
 	return known
 }
 
-// certified returns the zero credential if the call's certificate has no URI. One with several is refused,
+// Certified returns the zero credential if the call's certificate has no URI. One with several is refused,
 // as SPIFFE asks: its issuer may have checked only one of them.
-func certified(call *rpc.Stream) auth.Credential {
+func Certified(call *rpc.Stream) auth.Credential {
 	if last, _ := call.Memo().Load().(*verdict); last != nil {
 		return last.credential
 	}

@@ -1,6 +1,10 @@
 package token
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/swapline/swapline/internal/state/auth"
+)
 
 const (
 	// sharedPlaces are for any login.
@@ -25,7 +29,8 @@ type Places struct {
 	mu       sync.Mutex
 	shared   int
 	reserved int
-	byToken  map[string]int // of the reserved
+	// These count the reserved. A user may take one more only while holding fewer than are free.
+	byToken, byUser tally
 }
 
 // Full reports whether a login that brings no token would find no place.
@@ -43,15 +48,22 @@ func (p *Places) Take(liveToken string) (leave func(), found bool) {
 		p.shared++
 		return p.leaveShared, true
 	}
-	if liveToken == "" || p.reserved == reservedPlaces || p.byToken[liveToken] == reservedPerToken {
+	user := auth.ClaimedName(liveToken)
+	if liveToken == "" || p.byUser[user] >= reservedPlaces-p.reserved || p.byToken[liveToken] == reservedPerToken {
 		return nil, false
 	}
-	if p.byToken == nil {
-		p.byToken = map[string]int{}
-	}
-	p.reserved++
-	p.byToken[liveToken]++
-	return func() { p.leaveReserved(liveToken) }, true
+	p.reserve(liveToken, user, 1)
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.reserve(liveToken, user, -1)
+	}, true
+}
+
+func (p *Places) reserve(token, user string, places int) {
+	p.reserved += places
+	p.byToken.add(token, places)
+	p.byUser.add(user, places)
 }
 
 func (p *Places) leaveShared() {
@@ -60,12 +72,15 @@ func (p *Places) leaveShared() {
 	p.shared--
 }
 
-func (p *Places) leaveReserved(token string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.reserved--
-	p.byToken[token]--
-	if p.byToken[token] == 0 {
-		delete(p.byToken, token)
+// A tally has no entry that is zero.
+type tally map[string]int
+
+func (t *tally) add(name string, change int) {
+	if *t == nil {
+		*t = tally{}
+	}
+	(*t)[name] += change
+	if (*t)[name] == 0 {
+		delete(*t, name)
 	}
 }

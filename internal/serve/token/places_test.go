@@ -1,6 +1,10 @@
 package token
 
-import "testing"
+import (
+	"encoding/base64"
+	"fmt"
+	"testing"
+)
 
 // takeAll takes every place that a token can get.
 func takeAll(p *Places, token string) (leaves []func()) {
@@ -30,5 +34,20 @@ func TestNeitherStrangersNorOneTokenTakeEveryPlace(t *testing.T) {
 				leave()
 			}
 		}
+	}
+}
+
+// Promises: access-10.
+func TestOneUsersTokensLeavePlacesToOthers(t *testing.T) {
+	tokenOf := func(user string, session int) string {
+		return fmt.Sprintf("2.%d.proof.1.0.%s.signature", session, base64.RawURLEncoding.EncodeToString([]byte(user)))
+	}
+	var p Places
+	takeAll(&p, "")
+	for session := range 2 * reservedPlaces / reservedPerToken {
+		takeAll(&p, tokenOf("greedy", session))
+	}
+	if taken := len(takeAll(&p, tokenOf("other", 0))); taken != reservedPerToken {
+		t.Errorf("another user's token took %d places", taken)
 	}
 }

@@ -16,6 +16,8 @@ func IsUser(r backend.Reader, name string) (bool, error) {
 // While authentication is off, nobody checks a session's token, so that names no caller then.
 func CallerOf(c Credential, enabled bool) string {
 	switch {
+	case c.otherName() != "":
+		return c.CommonName
 	case isOutside(c.Token):
 		return c.Token[len(outsidePrefix):]
 	case c.Token == "" || !enabled:

@@ -31,6 +31,23 @@ func Outsider(source, name string) Credential {
 	return Credential{Token: outsidePrefix + source + name}
 }
 
+// UnlessBlocked returns c, a certificate's common name, as a credential that fails once the certificate's URI is
+// blocked. uri is that one's [Outsider]. It is for a replica that names nobody by URIs, and needs cluster version 7.
+func (c Credential) UnlessBlocked(uri Credential) Credential {
+	if isOutside(uri.Token) {
+		c.Token = uri.Token
+	}
+	return c
+}
+
+// otherName returns the URI that [Credential.UnlessBlocked] has added, or "".
+func (c Credential) otherName() string {
+	if c.CommonName == "" || !isOutside(c.Token) {
+		return ""
+	}
+	return c.Token[len(outsidePrefix):]
+}
+
 func isOutside(token string) bool { return strings.HasPrefix(token, outsidePrefix) }
 
 // sourceOf is empty for the name of a user, or one in a certificate's subject.

@@ -29,7 +29,7 @@ func PermissionsOf(r backend.Reader, c Credential) (Permissions, error) {
 	if err != nil {
 		return Permissions{}, err
 	}
-	if c.Token != "" && p.exists && !p.outside {
+	if c.Token != "" && p.exists && !isOutside(c.Token) {
 		c = Credential{CommonName: p.name, seal: p.seal}
 	}
 	return Permissions{Lasting: c, caller: p}, nil
@@ -55,6 +55,9 @@ func (r Permissions) Holder() (name string, root bool) { return r.caller.name, r
 // cannot lose the right to read until [Apply] names one of these, or everybody.
 func (r Permissions) Sources(yield func(Subject) bool) {
 	if r.caller == nil || r.caller.name == "" || !yield(Subject{Name: r.caller.name}) {
+		return
+	}
+	if other := r.Lasting.otherName(); other != "" && !yield(Subject{Name: other}) {
 		return
 	}
 	for _, role := range r.caller.roles {

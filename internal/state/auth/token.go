@@ -51,7 +51,7 @@ func (c Credential) IsServer() bool { return c.server }
 func (c Credential) Resembles(other Credential) bool {
 	const compared = 16 // of the signature, in which all of a user's tokens end
 	if isOutside(c.Token) {
-		return c.Token == other.Token
+		return c.Token == other.Token && c.CommonName == other.CommonName
 	}
 	return c.CommonName == other.CommonName && c.Token[max(len(c.Token)-compared, 0):] == other.Token[max(len(other.Token)-compared, 0):]
 }

@@ -14,3 +14,4 @@
 | [old-login-passes-for-a-lookup](old-login-passes-for-a-lookup.md) | A lagging replica of 9055fe2 answered every login with an empty token | fixed |
 | [waiting-logins-get-reads-refused](waiting-logins-get-reads-refused.md) | Waiting logins got other clients' reads refused | fixed |
 | [expired-jwts-starve-other-users](expired-jwts-starve-other-users.md) | Machines that retried with expired JWTs took all the processors | fixed |
+| [one-users-tokens-fill-the-reserve](one-users-tokens-fill-the-reserve.md) | One user's 256 live tokens filled the reserve for logins | fixed |

@@ -17,6 +17,6 @@ Past 32,768, such logins have 16,384 more places, at most 64 for each token. The
 
 Judging the token in the gRPC server was not chosen: that may not wait, so it would fail at a replica whose file lags or is not in memory.
 
-**Its cost.** Up to 65,536 logins can be in progress. That memory was not measured. A user with 256 live tokens can still fill the reserve.
+**Its cost.** Up to 65,536 logins can be in progress. That memory was not measured. One user [could still fill the reserve](one-users-tokens-fill-the-reserve.md).
 
 **Tests.** `TestWaitingLoginsLeaveRoomForOtherCalls` requires the read, the write and twenty logins with a token. It failed with the old limit. `TestNeitherStrangersNorOneTokenTakeEveryPlace`.
