@@ -220,6 +220,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.retireSecret(e)
 	case kindSpendRevision:
 		err = u.spendRevision(e.body)
+	case kindForgetReplies:
+		err = u.forgetReplies(e.body)
 	case kindSkipRevisions:
 		err = u.skipRevisions(e.body)
 	case kindChoose:

@@ -16,12 +16,8 @@ import (
 const (
 	// pageEntries is small because each batch rewrites the open page.
 	pageEntries = 128
-	// prunedPages is how many compacted pages can go for each that is closed.
-	prunedPages = 4
-	// They go once for each pruneEvery that are closed, since the search passes all that have lately gone.
-	pruneEvery = 16
-	pageHeader = 3 * 8
-	sumSize    = 4
+	pageHeader  = 3 * 8
+	sumSize     = 4
 )
 
 // A digestPage has the digests at consecutive entries. The open one, which ends at the file's last entry, is replicated state.
@@ -121,13 +117,10 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 	if open.last+1 < first { // the mark was moved without entries
 		open.last, open.sums = first-1, nil
 	}
-	prunable := 0
 	for open.last < b.Mark().Index {
 		if (open.last+1)%pageEntries == 0 && len(open.sums) > 0 {
 			closePage(b, open)
-			if open.sums = nil; (open.last+1)/pageEntries%pruneEvery == 0 {
-				prunable += pruneEvery * prunedPages
-			}
+			open.sums = nil
 		}
 		open.last++
 		entry := fingerprint(open.last)
@@ -137,10 +130,8 @@ func ExtendDigest(b *backend.Batch, first uint64, fingerprint func(index uint64)
 		sum += entry.Sum
 		open.sums = appendSum(open.sums, sum)
 	}
-	if open.store(b, schema.DigestKey); prunable == 0 {
-		return nil
-	}
-	return dropPages(b, func(old digestPage, dropped int) bool { return dropped < prunable && old.compactedIn(b) })
+	open.store(b, schema.DigestKey)
+	return nil
 }
 
 // closePage keeps no page that made no revision, or an idle store would grow for ever.
@@ -150,25 +141,35 @@ func closePage(b *backend.Batch, page digestPage) {
 	}
 }
 
-// dropPages deletes the oldest closed pages, for as long as drop agrees.
-func dropPages(b *backend.Batch, drop func(page digestPage, dropped int) bool) error {
-	var keys [][]byte
-	err := schema.Scan(b, schema.MetaBucket, schema.ClosedDigests, func(key, stored []byte) (bool, error) {
+// sweepPages removes up to so many closed pages whose revisions are compacted, and reports whether more are left.
+// Where few entries make a revision, these are most of the history.
+func sweepPages(s *backend.Sweep, most int) (more bool, err error) {
+	keys, err := oldestPages(s, func(page digestPage, found int) bool { return found < most && page.compactedIn(s) })
+	for _, key := range keys {
+		s.Delete(schema.MetaBucket, key)
+	}
+	return len(keys) == most, err
+}
+
+// oldestPages returns the keys of the closed pages, for as long as wanted agrees.
+func oldestPages(r backend.Reader, wanted func(page digestPage, found int) bool) (keys [][]byte, err error) {
+	err = schema.Scan(r, schema.MetaBucket, schema.ClosedDigests, func(key, stored []byte) (bool, error) {
 		page, err := decodePage(stored)
-		if err != nil || !drop(page, len(keys)) {
+		if err != nil || !wanted(page, len(keys)) {
 			return false, err
 		}
 		keys = append(keys, bytes.Clone(key))
 		return true, nil
 	})
-	for _, key := range keys {
-		b.Delete(schema.MetaBucket, key)
-	}
-	return err
+	return keys, err
 }
 
 // beginDigest starts from zero at b's last entry, without the pages of any cluster that the file was restored from.
 func beginDigest(b *backend.Batch) error {
 	digestPage{last: b.Mark().Index, revision: keyspaceOf(b).revision, sums: make([]byte, sumSize)}.store(b, schema.DigestKey)
-	return dropPages(b, func(digestPage, int) bool { return true })
+	keys, err := oldestPages(b, func(digestPage, int) bool { return true })
+	for _, key := range keys {
+		b.Delete(schema.MetaBucket, key)
+	}
+	return err
 }

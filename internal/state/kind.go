@@ -80,6 +80,7 @@ const (
 	kindListRules  kind = 181
 
 	// Any higher kind needs cluster version 7.
+	kindForgetReplies kind = 200
 )
 
 // since returns the cluster version that brought the kind.
@@ -157,6 +158,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindChoose:         {},
 	kindWithdraw:       {},
 	kindRetireSecret:   {},
+	kindForgetReplies:  {},
 	kindChangeRule:     {},
 	kindListRules:      {&ruleListRequest{}, &ruleListResponse{}},
 	kindExtendedTxn:    {}, // opened as kindTxn

@@ -127,7 +127,7 @@ func (u *update) carryOutOnce(req proto.Message, e envelope, result *Result) err
 	case found && id.Number <= last.number, !found && u.overdue(id.Index):
 		return clientwire.ErrForgotten
 	case !found:
-		if err := u.pruneSlots(); err != nil {
+		if err := u.admitSlot(id); err != nil {
 			return err
 		}
 	}
@@ -175,22 +175,38 @@ func (u *update) endJobWithID(began uint64, result *Result) error {
 	return err
 }
 
+// admitSlot is for an ID whose slot has no entry. It refuses one that may have had, and makes room for any other.
+func (u *update) admitSlot(id clientwire.ID) error {
+	forgotten, err := forgottenThrough(u.r)
+	if err != nil {
+		return err
+	}
+	if id.Index < forgotten {
+		return clientwire.ErrForgotten
+	}
+	return u.pruneSlots()
+}
+
 // overdue reports whether a slot that was last written at an index may be pruned.
 func (u *update) overdue(index uint64) bool { return u.index-index > keptEntries }
 
 // pruneSlots deletes the overdue among a few slots. The index picks them, so the table needs no cursor and no count.
 func (u *update) pruneSlots() error {
 	from := binary.BigEndian.AppendUint64(slices.Clip(schema.Replies.From), scatter(u.index))
+	return u.dropSlots(from, prunedSample, u.overdue)
+}
+
+// dropSlots looks at so many slots from a key on, and deletes those whose last write is old.
+func (u *update) dropSlots(from []byte, count int, old func(index uint64) bool) error {
 	var doomed [][]byte
-	seen := 0
 	sample := schema.Span{From: from, To: schema.Replies.To}
 	err := schema.Scan(u.r, schema.MetaBucket, sample, func(key, value []byte) (bool, error) {
 		s, err := decodeSlot(value)
-		if u.overdue(s.index) {
+		if old(s.index) {
 			doomed = append(doomed, bytes.Clone(key))
 		}
-		seen++
-		return seen < prunedSample, err
+		count--
+		return count > 0, err
 	})
 	for _, key := range doomed {
 		u.batch.Delete(schema.MetaBucket, key)

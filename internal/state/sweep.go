@@ -54,14 +54,17 @@ func (c sweepCursor) encode() []byte {
 //
 // Each change at or below the floor makes the version before it unreachable,
 // and a deletion below the floor is itself unreachable. Changes at the floor
-// all stay, because a watch may start there.
+// all stay, because a watch may start there. The digests of what is compacted go last.
 func Sweep(s *backend.Sweep) (more bool, err error) { return sweep(s, sweepStepRecords) }
 
 func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 	k := keyspaceOf(s)
 	cursor, err := loadSweepCursor(k)
-	if err != nil || cursor.done() {
+	if err != nil {
 		return false, err
+	}
+	if cursor.done() {
+		return sweepPages(s, maxRecords)
 	}
 	var g garbage
 	from, records, size := cursor.next, 0, 0
@@ -88,7 +91,10 @@ func sweep(s *backend.Sweep, maxRecords int) (more bool, err error) {
 		s.Delete(schema.RecordBucket, record.append(key[:0]))
 	}
 	s.Put(schema.MetaBucket, schema.SweepKey, cursor.encode())
-	return !cursor.done(), nil
+	if cursor.done() {
+		return sweepPages(s, maxRecords)
+	}
+	return true, nil
 }
 
 // Unswept gives visit the revision of each change that the sweep has yet to pass, and about the

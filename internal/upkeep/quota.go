@@ -35,6 +35,9 @@ const (
 	// keys are long. Writes wait for a flush that may take it past the quota by overrunPercent.
 	unflushedFactor = 2
 	overrunPercent  = 6
+
+	// mostSparedReplies is the most bytes of replies that a full file keeps. They are counted every second in an alarm.
+	mostSparedReplies = 1 << 20
 )
 
 // lastResort is the share of the revisions that goes in each round, once the file
@@ -224,7 +227,8 @@ func (q *Quota) shrinkTo(ctx context.Context, bytes int64) error {
 			return err
 		}
 	}
-	for _, free := range []func(context.Context) error{file.Drain, q.shedNewestDeletions} {
+	others := []func(context.Context) error{file.Drain, q.shedNewestDeletions, q.forgetReplies(0.5), q.forgetReplies(1)}
+	for _, free := range others {
 		if q.inUse() <= bytes {
 			break
 		}
@@ -253,6 +257,37 @@ func (q *Quota) shedNewestDeletions(ctx context.Context) error {
 		return err
 	}
 	return file.Drain(ctx)
+}
+
+// forgetReplies returns a step that gives up the oldest share of the table of replies, unless that is small.
+// A write whose reply was among those, and was lost, keeps an unknown outcome.
+func (q *Quota) forgetReplies(share float64) func(context.Context) error {
+	file := q.replica.Store.Backend
+	plan := func() ([]state.Command, error) {
+		view := file.Pin()
+		defer view.Release()
+		large, err := state.RepliesTake(view, min(q.percent(1), mostSparedReplies))
+		if err != nil || !large || q.replica.Store.Version() < state.ForgettingSince {
+			return nil, err
+		}
+		return state.ForgetReplies(view, share)
+	}
+	return func(ctx context.Context) error {
+		steps, err := plan()
+		if err != nil || len(steps) == 0 {
+			return err
+		}
+		q.replica.Logger.Warn("forgetting the oldest replies to stay within the space quota", "inUse", q.inUse())
+		for _, step := range steps {
+			if err := q.replica.Propose(ctx, step); err != nil {
+				return err
+			}
+		}
+		if err := file.Store(ctx); err != nil {
+			return err
+		}
+		return file.Drain(ctx)
+	}
 }
 
 // floorAfter returns the floor that compacts the oldest share of the revisions.

@@ -247,7 +247,7 @@ func TestAFileKeepsDigestsOnlyWhileItKeepsTheirRevisions(t *testing.T) {
 		must(t, err)
 		return command
 	})
-	run(d, 300, blank)
+	must(t, d.Backend.AwaitSwept(t.Context(), 900))
 	storetest.Equal(t, "kept at a compacted revision", kept(700), false)
 	storetest.Equal(t, "kept at the compaction", kept(900), true)
 	file := laggard.StageFrom(t, d)

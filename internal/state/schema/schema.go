@@ -49,7 +49,7 @@ var (
 )
 
 // ClosedDigests are the keys of MetaBucket that hold the digests before those in DigestKey.
-// When they are pruned depends on a replica's batches, so they are not hashed.
+// When they go depends on a replica's sweep, so they are not hashed.
 var ClosedDigests = Span{From: []byte("~digests/"), To: []byte("~digests0")}
 
 // ContenderCalls are the keys of MetaBucket that list the Lock and Campaign calls on a key.

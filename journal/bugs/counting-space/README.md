@@ -18,3 +18,5 @@
 | [space-alarm-stays-on-an-empty-store](space-alarm-stays-on-an-empty-store.md) | The space alarm stayed after every key was deleted | fixed |
 | [file-once-did-not-shrink-in-time](file-once-did-not-shrink-in-time.md) | A file once did not shrink within 30 s | fixed |
 | [partial-replica-outgrows-the-quota](partial-replica-outgrows-the-quota.md) | A partial replica's file ignored the quota, and filled its disk | fixed |
+| [old-digests-raise-the-space-alarm](old-digests-raise-the-space-alarm.md) | Digests of compacted history raised the space alarm | fixed |
+| [reply-table-raises-the-space-alarm-for-good](reply-table-raises-the-space-alarm-for-good.md) | The table of replies raised the space alarm, and it stayed on an empty store | fixed |
