@@ -145,8 +145,8 @@ func (s situation) choose(spares []offer) (best choice, ok bool) {
 	var choices []choice
 	_, heir, underWay := s.underWay()
 	for _, spare := range spares {
-		if underWay && spare.Name == heir.Name { // it has the place, and keeps trying to take it
-			continue
+		if underWay && spare.Name == heir.Name && peer.Overlap(spare.PeerURLs, heir.PeerURLs) {
+			continue // it has the place, and keeps trying to take it
 		}
 		for _, old := range s.lost() {
 			if s.judgeFor(spare, old).State == spareChosen {

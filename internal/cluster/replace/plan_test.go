@@ -98,3 +98,17 @@ func TestTheOldMemberLeavesOnlyOnceItsHeirAndTheOthersAreReady(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheHeirItselfIsNotChosenAgain(t *testing.T) {
+	for url, want := range map[string]bool{"http://d:2380": false, "http://rebuilt:2380": true} {
+		now := thirdIsLost()
+		heir := now.addLearner(3)
+		heir.PeerURLs = []string{"http://d:2380"}
+		heir.lose()
+		self := state.Member{Name: heir.Name, Zone: "c", PeerURLs: []string{url}}
+		_, chosen := now.choose([]offer{{candidate: candidate{Member: self, Current: true}, After: after}})
+		if chosen != want {
+			t.Errorf("a spare with the heir's name at %s is chosen: %v", url, chosen)
+		}
+	}
+}

@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Tests.** `TestASpareThatCannotDialTheVotersIsPassedOver` (sim), with two such spares, failed without the fix.
+
+**A model-run test of the fix** rebuilt a dead heir under its name at a new address, and it was never chosen: the fix knew the heir by its name alone. It now goes by the address too. `TestOnlyTheHeirItselfIsNotChosenAgain` (replace) failed without that.
