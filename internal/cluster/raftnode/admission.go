@@ -43,6 +43,7 @@ func (a admissions) serve(ctx context.Context, from peer.Identity, body []byte) 
 	if err := json.Unmarshal(body, &applicant); err != nil {
 		return nil, err
 	}
+	n.standstill.hearApplicant(applicant.PeerURLs)
 	if err := applicant.RequireBuildFor(n.Store.Version()); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,10 @@ type standstill struct {
 	floor position
 	// newest is the last membership that the peers were asked for. It belongs to run.
 	newest join.Roster
+
+	mu sync.Mutex
+	// applied has, by member ID, when an empty disk at that member's address has last applied for its place.
+	applied map[uint64]time.Time
 }
 
 // A waiver lets a majority elect one leader without the absent voters. It is the term after the latest
@@ -219,20 +224,52 @@ func (s *standstill) explain(voters map[proof.Voice][]state.Member) error {
 		}
 		return names
 	}
-	reason := fmt.Errorf("waits for the voters %q, "+
-		"since nothing proves that the disks of %q were not rolled back while they were down. "+
-		"Start the absent voters on their own disks: an empty disk does not count. "+
-		"Or, if no running voter's disk was rolled back, run `swapline resume --data-dir DIR` on the machine of %q",
-		names(proof.Absent), names(proof.Unproven), s.node.Name)
-	var stuck []string
+	var down, stuck, emptied []string
 	heard := s.heard()
 	for _, m := range voters[proof.Absent] {
-		if s.cannotSync(heard[m.ID].Vitals) {
+		switch {
+		case s.cannotSync(heard[m.ID].Vitals):
 			stuck = append(stuck, m.Name)
+		case s.appliedLately(m.ID):
+			emptied = append(emptied, m.Name)
+		default:
+			down = append(down, m.Name)
 		}
 	}
-	if len(stuck) == 0 {
-		return reason
+	reason := fmt.Sprintf("waits for the voters %q, "+
+		"since nothing proves that the disks of %q were not rolled back while they were down. ",
+		names(proof.Absent), names(proof.Unproven))
+	if len(down) > 0 {
+		reason += fmt.Sprintf("Start %q on their own disks: an empty disk does not count. ", down)
 	}
-	return fmt.Errorf("%w. The disks of %q are hung or full, so they count as absent until they can sync", reason, stuck)
+	if len(stuck) > 0 {
+		reason += fmt.Sprintf("The disks of %q are hung or full, so they count as absent until they can sync. ", stuck)
+	}
+	if len(emptied) > 0 {
+		reason += fmt.Sprintf("The voters %q run, but an empty disk does not count, nor a quarantined one: "+
+			"mount a missing volume. ", emptied)
+	}
+	return fmt.Errorf("%sOr, if no running voter's disk was rolled back, "+
+		"run `swapline resume --data-dir DIR` on the machine of %q", reason, s.node.Name)
+}
+
+// hearApplicant notes that an empty disk runs at these peer URLs.
+func (s *standstill) hearApplicant(urls []string) {
+	members, _, _ := s.node.Store.Members() // only for advice
+	m, ok := memberAt(members, urls)
+	if !ok {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.applied == nil {
+		s.applied = map[uint64]time.Time{}
+	}
+	s.applied[m.ID] = time.Now()
+}
+
+func (s *standstill) appliedLately(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.applied[id]) < silenceLimit
 }
