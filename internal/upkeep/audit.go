@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cluster/raftnode"
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/metric"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
@@ -260,6 +261,9 @@ func (a *Audit) compare(r *round) (complete bool) {
 	hashes, voters := a.StateHashes(r.own)
 	a.offering.Unlock()
 	v := judge(r.own, hashes, voters)
+	if a.replica.Store.Version() < compat.Newest {
+		v = v.inUpgrade()
+	}
 	for _, id := range v.differing {
 		if !slices.Contains(r.reported, id) {
 			r.reported = append(r.reported, id)
@@ -274,9 +278,8 @@ func (a *Audit) compare(r *round) (complete bool) {
 	if !r.decided {
 		a.disputes.weigh(r, v)
 	}
-	if !r.decided && !v.decided && v.mixed && v.favoured {
-		// As the hash of no build, it puts a read replica that differs in dispute, and takes nobody's disk.
-		a.agreed.Store(&raftnode.StateHash{Audit: raftnode.Audit{Index: r.own.Index, Hash: v.hash}})
+	if !r.decided && v.favoured {
+		a.publish(r.own, v)
 	}
 	if v.decided && !r.decided {
 		r.decided = true
@@ -285,12 +288,18 @@ func (a *Audit) compare(r *round) (complete bool) {
 	return v.complete
 }
 
-func (a *Audit) accept(own raftnode.StateHash, hash uint64) {
+// publish gives read replicas the hash to compare with.
+func (a *Audit) publish(own raftnode.StateHash, v auditResult) {
 	agreed := own
-	agreed.Hash = hash
+	if agreed.Hash = v.hash; v.mixed { // as the hash of no build, it puts one that differs in dispute, and takes nobody's disk
+		agreed = raftnode.StateHash{Audit: agreed.Audit}
+	}
 	a.agreed.Store(&agreed)
+}
+
+func (a *Audit) accept(own raftnode.StateHash, hash uint64) {
 	a.decided.Inc()
-	if own != agreed {
+	if own.Hash != hash {
 		a.Resign(&store.Doubt{Reason: fmt.Sprintf("at index %d its state has hash %x, and the majority's %x", own.Index, own.Hash, hash), Keep: true})
 	} else if err := a.replica.Store.Confirm(own.Index); err != nil {
 		a.replica.Logger.Warn("cannot note that the audit has confirmed a received file", "error", err)

@@ -14,7 +14,7 @@ type auditResult struct {
 	hash    uint64
 	// differing lists those whose hash is not this replica's, and opposed the voters among them.
 	differing, opposed []uint64
-	// mixed is set if the hashes come from more than one build.
+	// mixed is set if the hashes come from more than one build, or a voter that has given none may have another.
 	mixed bool
 	// favoured is set if most of the voters have hash, and not as known copies of one file. Among mixed builds that is all that can be had.
 	favoured bool
@@ -22,6 +22,16 @@ type auditResult struct {
 	complete bool
 	// awaited is set if a voter that is up has given no hash.
 	awaited bool
+	// silent counts the voters that have given none.
+	silent int
+}
+
+// inUpgrade is the result in a cluster that has yet to reach this build's version. A silent voter may have an older build.
+func (v auditResult) inUpgrade() auditResult {
+	if v.silent > 0 {
+		v.mixed, v.decided = true, v.decided && len(v.differing) == 0
+	}
+	return v
 }
 
 // A witness is one independent account of the state. A received file is as
@@ -74,6 +84,6 @@ func judge(own raftnode.StateHash, hashes map[uint64]raftnode.StateHash, voters 
 			}
 		}
 	}
-	v.complete = v.complete && silent == 0 && len(voters) > 0
+	v.complete, v.silent = v.complete && silent == 0 && len(voters) > 0, silent
 	return v
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // The first release kept no record of the files that it took, so two of its disks that agree may be one and its copy.
@@ -138,16 +137,14 @@ func TestReadReplicaThatStartsWhileAVoterIsInDisputeWaitsForItsAudit(t *testing.
 			m.awaitAnswerOrDispute(wrong)
 			m.must(m.wrongAnswer(wrong))
 			m.expect("key", "right", right)
-			if upgraded {
-				m.disputedOrReplaced(wrong)
-			} else {
-				m.disputed(wrong)
-			}
+			m.disputed(wrong)
 		})
 	}
 }
 
-// The voters that decide have heard no other build, so they do not know that an upgrade is under way.
+// The voters that agree have heard no other build. Only the cluster's version shows that an upgrade is under way.
+//
+// Promises: audit-5.
 func TestReplicaThatDiffersKeepsItsDiskWhileTheOnlyOldVoterIsDown(t *testing.T) {
 	m := startReleased(t, 3, auditOften)
 	old, upgraded := m.Node(0), m.Voters()[1:]
@@ -159,30 +156,8 @@ func TestReplicaThatDiffersKeepsItsDiskWhileTheOnlyOldVoterIsDown(t *testing.T) 
 	m.run(reader)
 	m.awaitLatestLog(reader, "differs from this one's")
 
-	var fault error
-	quarantined := func() error { return hasLine(reader.LatestLog(), "cannot be trusted") }
-	if cluster.Poll(m.within(patience), quarantined) == nil {
-		fault = errors.New("it has quarantined its disk during an upgrade")
-	}
-	knownbug.Fails(t, fault)
+	m.disputed(reader)
 	m.expect("key", "right", upgraded...)
-}
-
-// disputedOrReplaced is disputed for a read replica that has the build of most voters. If those
-// hear each other's hashes before the other build's, they decide the audit, and it takes a new file.
-func (s *stage) disputedOrReplaced(n *node) {
-	s.t.Helper()
-	s.eventually(n.Name+" is in dispute or has a new file", func() error {
-		got, err := s.tryGet(n, "key", true)
-		replaced := hasLine(n.LatestLog(), "quarantining it") == nil
-		switch {
-		case err == nil && (got != "right" || !replaced):
-			s.t.Fatalf("%s answered a read with %q, though nothing says that its state is right", n.Name, got)
-		case err != nil && s.metric(n, inDispute) == 0:
-			return err
-		}
-		return nil
-	})
 }
 
 // Promises: audit-5.

@@ -19,6 +19,7 @@
 | [read-replica-serves-before-its-audit](read-replica-serves-before-its-audit.md) | A read replica of the wrong side answered until it was audited | fixed |
 | [read-replica-serves-while-it-fetches-after-a-dispute](read-replica-serves-while-it-fetches-after-a-dispute.md) | A read replica that missed a dispute served while it fetched a file | fixed |
 | [read-replica-starts-beside-a-dispute](read-replica-starts-beside-a-dispute.md) | A read replica that started beside a voter in dispute served until its audit | fixed |
+| [replaced-during-an-upgrade](replaced-during-an-upgrade.md) | A replica that differed was replaced during an upgrade | fixed |
 | [undecided-audit-goes-on-serving](undecided-audit-goes-on-serving.md) | A replica that differed went on serving if the audit had no verdict | fixed |
 | [upgraded-copies-outvote-the-right-one](upgraded-copies-outvote-the-right-one.md) | After an upgrade, a wrong file and its copy could outvote the right one | replaced |
 | [watch-hangs-in-a-dispute](watch-hangs-in-a-dispute.md) | A new watch hung in a dispute, and an open one was told of a stop | fixed |
