@@ -11,6 +11,8 @@ import (
 // clients, until an operator's choice has named it. Only the Name decides anything.
 type Mark struct {
 	Name epoch.Name
+	// Stops is the cluster that is in conflict with it, if Name is that of a whole other cluster.
+	Stops uint64 `json:",omitempty"`
 	// Foreign is set if the history is not that of the disk which has the mark.
 	Foreign bool `json:",omitempty"`
 	// Index was its last commit, and Digest the one there. Another disk tells by these whether it is foreign.

@@ -3,6 +3,7 @@ package store
 // A disk that has learned of a conflict between histories keeps marks of it: see package fork.
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -74,9 +75,13 @@ func (s *Store) updateMarks(added []datadir.Mark) error {
 	before := s.Marks()
 	var open []datadir.Mark
 	for _, m := range slices.Concat(before, added) {
-		// A mark of another cluster's epoch was on its way while the disk changed its cluster.
-		outdated := m.Name.Term != 0 && m.Name.Cluster != s.Identity().Cluster
-		if !outdated && !slices.Contains(choice.GivenUp, m.Name) && !hasMark(open, m) {
+		concerns := m.Name.Cluster
+		if m.Name.Term == 0 {
+			m.Stops = cmp.Or(m.Stops, s.Identity().Cluster)
+			concerns = m.Stops
+		}
+		// A mark for another cluster was on its way while the disk changed its own.
+		if concerns == s.Identity().Cluster && !slices.Contains(choice.GivenUp, m.Name) && !hasMark(open, m) {
 			open = append(open, m)
 		}
 	}

@@ -22,3 +22,15 @@ func TestAMarkThatArrivesAfterAChangeOfClusterStopsNothing(t *testing.T) {
 	storetest.Equal(t, "stopped by the late mark", d.Forked(), false)
 	storetest.Equal(t, "saved marks", len(d.Identity().Marks), 0)
 }
+
+// Promises: fork-11.
+func TestAMarkOfAWholeClusterStopsOnlyTheClusterThatMetIt(t *testing.T) {
+	voter, reader := storetest.Found(t, store.Retention{}, self), storetest.Found(t, store.Retention{}, self)
+	must(t, voter.AddMarks(datadir.Mark{Name: epoch.Name{Cluster: storetest.Cluster + 1}, Foreign: true}))
+	must(t, reader.AddMarks(voter.Marks()...))
+	storetest.Equal(t, "stopped in the voter's cluster", reader.Forked(), true)
+
+	must(t, reader.ChangeCluster(storetest.Cluster+1))
+	must(t, reader.AddMarks(voter.Marks()...))
+	storetest.Equal(t, "stopped by the late mark", reader.Forked(), false)
+}

@@ -14,6 +14,7 @@
 | [idle-run-elsewhere-leaves-no-trace](idle-run-elsewhere-leaves-no-trace.md) | A volume's run on another machine left no trace | fixed |
 | [lasting-counter-misses-a-burst](lasting-counter-misses-a-burst.md) | The lasting counter missed the end of a burst, so a rollback passed | fixed |
 | [learner-passes-for-a-voter](learner-passes-for-a-voter.md) | A learner's pass counted as a voter's | fixed |
+| [mark-follows-an-empty-read-replica](mark-follows-an-empty-read-replica.md) | The mark of a whole cluster could follow an empty read replica into another cluster | fixed |
 | [paused-read-replica-answers-after-a-rollback](paused-read-replica-answers-after-a-rollback.md) | A read replica that was paused through a rollback gave lost writes | fixed |
 | [quarantined-disk-is-compared-late](quarantined-disk-is-compared-late.md) | A quarantined disk was compared late, or with nobody | fixed |
 | [read-replica-answers-just-after-a-rollback](read-replica-answers-just-after-a-rollback.md) | Read replicas gave lost writes for a moment after a quick rollback | fixed |
@@ -34,6 +35,7 @@
 | [revisions-repeat-after-a-start-in-the-future](revisions-repeat-after-a-start-in-the-future.md) | Revisions repeat after a cluster that started in the future | open in part |
 | [revisions-repeat-after-quick-second-restore](revisions-repeat-after-quick-second-restore.md) | Revisions repeated after restores in quick succession | open in part |
 | [strays-of-a-reverted-voter-go-on](strays-of-a-reverted-voter-go-on.md) | Members that a reverted voter was given went on for good, if they missed its giving way | replaced |
+| [waiting-voters-advise-starting-a-running-one](waiting-voters-advise-starting-a-running-one.md) | Voters that waited for a quarantined voter advised starting it | fixed |
 | [witness-behind-the-trimmed-log](witness-behind-the-trimmed-log.md) | A witness behind the trimmed log lost the only copy of acknowledged writes | replaced |
 | [old-primary-cannot-hear-of-its-successor](old-primary-cannot-hear-of-its-successor.md) | In an upgrade, an old primary never yielded to its promoted standby | fixed |
 | [sound-disk-misses-too-many-elections](sound-disk-misses-too-many-elections.md) | A member that has missed 1,024 elections gives up a sound disk | fixed |
