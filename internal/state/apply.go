@@ -230,6 +230,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		err = u.nameStore(e.body)
 	case kindEnrol, kindEnrolDisk:
 		err = u.enrol(e.body)
+	case kindEnrolAnew:
+		err = u.enrolAnew(e.body)
 	case kindChangeQuota:
 		err = u.changeQuota(e.body)
 	case kindHoldLeases:

@@ -81,6 +81,7 @@ const (
 
 	// Any higher kind needs cluster version 7.
 	kindForgetReplies kind = 200
+	kindEnrolAnew     kind = 182 // kindEnrolDisk, which also drops the listings under that disk's earlier IDs
 )
 
 // since returns the cluster version that brought the kind.
@@ -144,6 +145,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindNameStore:      {},
 	kindEnrol:          {},
 	kindEnrolDisk:      {},
+	kindEnrolAnew:      {},
 	kindRegions:        {},
 	kindHoldVersion:    {},
 	kindStep:           {},

@@ -100,7 +100,29 @@ func Enrol(r ReadReplica) Command {
 	return r.append(envelope{kind: kindEnrol, credential: Server}.seal(0))
 }
 
-func (u *update) enrol(body []byte) error {
+// EnrolAnew is Enrol for a disk that has drawn another ID. It needs cluster version 7.
+func EnrolAnew(r ReadReplica, former []uint64) Command {
+	b := schema.AppendBytes(envelope{kind: kindEnrolAnew, credential: Server}.seal(0), r.append(nil))
+	for _, id := range former {
+		b = schema.AppendInt(b, int64(id))
+	}
+	return b
+}
+
+func (u *update) enrolAnew(body []byte) error {
+	d := schema.Decoder{Rest: body}
+	listing := d.Bytes()
+	var former []uint64
+	for len(d.Rest) > 0 && !d.Bad {
+		former = append(former, d.Uint())
+	}
+	if d.Bad {
+		return schema.ErrMalformed
+	}
+	return u.enrol(listing, former...)
+}
+
+func (u *update) enrol(body []byte, former ...uint64) error {
 	newcomer, ok := decodeReadReplica(body)
 	if !ok {
 		return schema.ErrMalformed
@@ -111,7 +133,7 @@ func (u *update) enrol(body []byte) error {
 	}
 	for _, r := range all {
 		expired := newcomer.Enrolled.Sub(r.Enrolled) > ListingLife
-		listedAgainByID := r.Disk == 0 && r.URL == newcomer.URL
+		listedAgainByID := r.URL == newcomer.URL && (r.Disk == 0 || slices.Contains(former, r.Disk))
 		if r.Key() != newcomer.Key() && (expired || listedAgainByID) {
 			u.batch.Delete(schema.MetaBucket, r.storageKey())
 		}

@@ -28,7 +28,11 @@ func TestAClockThatIsAheadDropsNoRunningReadReplicaFromTheList(t *testing.T) {
 	view := disk.Backend.Pin()
 	defer view.Release()
 	for url, want := range map[string]bool{"ahead": true, "running": true, "gone": false} {
-		at, err := state.Enrolled(view, state.ReadReplica{URL: url})
+		reader := state.ReadReplica{URL: url}
+		if url == e.URL {
+			reader.Disk = disk.Identity().Listing
+		}
+		at, err := state.Enrolled(view, reader)
 		storetest.Must(t, err)
 		storetest.Equal(t, url+" is listed", !at.IsZero(), want)
 	}

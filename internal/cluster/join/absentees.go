@@ -156,7 +156,7 @@ func (s situation) standingOf(r state.ReadReplica) rollcall.Standing {
 
 // shownBy returns what a claim that was made at a URL shows of a read replica.
 func (s situation) shownBy(c Claim, url string, r state.ReadReplica) rollcall.Standing {
-	if r.Disk != 0 && r.Disk != c.Disk && c.Last.Index > 0 {
+	if r.Disk != 0 && r.Disk != c.Disk && !slices.Contains(c.Formerly, r.Disk) && c.Last.Index > 0 {
 		return rollcall.Displaced
 	}
 	answer := rollcall.Answer{Place: state.Member{PeerURLs: []string{url}}, Owner: c.Owner, Shows: rollcall.Heard}

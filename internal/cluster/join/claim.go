@@ -29,11 +29,12 @@ type Claim struct {
 	URL      string `json:",omitempty"`
 	// Name is a read replica's. Release 6 gives none.
 	Name string `json:",omitempty"`
-	// Disk is the ID under which a read replica is listed.
-	Disk    uint64        `json:",omitempty"`
-	Store   state.StoreID `json:",omitempty"`
-	Cluster uint64        `json:",omitempty"`
-	History epoch.History `json:",omitzero"`
+	// Disk is the ID under which a read replica is listed, and Formerly has those that an older file may list.
+	Disk     uint64        `json:",omitempty"`
+	Formerly []uint64      `json:",omitempty"`
+	Store    state.StoreID `json:",omitempty"`
+	Cluster  uint64        `json:",omitempty"`
+	History  epoch.History `json:",omitzero"`
 	// Milestone is that of its file, if that can be read.
 	Milestone state.Milestone `json:",omitzero"`
 	Lineage   state.Lineage   `json:",omitzero"`

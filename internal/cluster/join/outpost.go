@@ -186,7 +186,8 @@ func (o *Outpost) ownClaim() Claim {
 	defer view.Release()
 	mark := view.Mark()
 	own := Claim{Revision: mark.Revision, Replica: o.title(), URL: o.PeerURLs[0], Store: o.store.StoreID(), Cluster: o.store.Identity().Cluster}
-	own.Name, own.Disk, own.Lineage = o.Name, o.store.Identity().Listing, o.store.Lineage()
+	id := o.store.Identity()
+	own.Name, own.Disk, own.Formerly, own.Lineage = o.Name, id.Listing, id.FormerListings, o.store.Lineage()
 	own.Milestone, _ = state.MilestoneOf(view) // the store is told of a failed read
 	if mark.Index == 0 {
 		return o.claimSetAside(own)

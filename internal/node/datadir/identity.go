@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/compat"
@@ -47,6 +48,8 @@ type Identity struct {
 	Reassigned bool `json:",omitempty"`
 	// Listing is the ID under which the store lists a read replica. It passes to the next disk of the same directory.
 	Listing uint64 `json:",omitempty"`
+	// FormerListings are the last few that it had before, the oldest first.
+	FormerListings []uint64 `json:",omitempty"`
 	// WasMember is set until a member that has become one has dropped what it does not know to be committed.
 	WasMember bool `json:",omitempty"`
 	// AcceptedAt is the index at which an operator has last accepted a read replica's disk.
@@ -90,6 +93,15 @@ type Identity struct {
 	Version compat.Version `json:",omitempty"`
 	// Outdated is set if the first release wrote the file, and so would open the disk.
 	Outdated bool `json:"-"`
+}
+
+// keptListings is how many starts a read replica may be ahead of a voter's disk, and still be known to it.
+const keptListings = 16
+
+// DrawListing gives a read replica's disk an ID that no copy of it has.
+func (id *Identity) DrawListing() {
+	former := append(slices.Clone(id.FormerListings), id.Listing)
+	id.Listing, id.FormerListings = NewID(), former[max(len(former)-keptListings, 0):]
 }
 
 // Promoting reports whether the disk is to found a cluster for a region that is promoted by force.

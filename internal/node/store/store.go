@@ -198,7 +198,7 @@ func (s *Store) baptize(readReplica bool) error {
 	return s.UpdateIdentity(func(id *datadir.Identity) {
 		id.Member, id.ReadReplica, id.Reassigned = datadir.NewID(), readReplica, assigned
 		if readReplica {
-			id.Listing = cmp.Or(former.Listing, former.Member, id.Member)
+			id.Listing, id.FormerListings = cmp.Or(former.Listing, former.Member, id.Member), former.FormerListings
 		}
 	})
 }

@@ -22,6 +22,7 @@
 | [accepted-founder-ignores-newer-disks](accepted-founder-ignores-newer-disks.md) | An accepted voter founded alone, beside newer accepted disks | replaced |
 | [accepted-founders-wait-for-themselves](accepted-founders-wait-for-themselves.md) | The accepted disks of a failed promotion waited for themselves | fixed |
 | [accepted-read-replica-does-not-call](accepted-read-replica-does-not-call.md) | An accepted read replica did not always stop a founding without its writes | fixed |
+| [copies-share-a-listing](copies-share-a-listing.md) | Copies of one read replica that shared a URL had one listing | fixed, from cluster version 7 |
 | [founders-yield-one-by-one](founders-yield-one-by-one.md) | A repeated promotion founded from the worst disk | fixed |
 | [hung-disk-blocks-a-promotion](hung-disk-blocks-a-promotion.md) | One hung disk blocked a forced promotion | fixed |
 | [old-primary-yields-to-blank-founders](old-primary-yields-to-blank-founders.md) | The old primary yielded to a cluster with no file | fixed |

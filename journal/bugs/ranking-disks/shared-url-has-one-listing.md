@@ -15,6 +15,6 @@
 
 **Cost.** For three days after a read replica has got a new volume, a recovery waits for the old one until that is given up.
 
-**What is left.** Copies of one used image that also share a URL have one listing.
+**What is left.** [Copies of one used image](copies-share-a-listing.md) had one listing until cluster version 7.
 
 **Test.** `TestAcceptWaitsForEachReadReplicaThatAdvertisesOneURL`.
