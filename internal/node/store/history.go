@@ -83,6 +83,7 @@ func (s *Store) DigestedFor(own, other epoch.History) epoch.History {
 
 // Append adds entries and hard state to the log, as [raftlog.Log.Append] does, and to the history.
 func (s *Store) Append(entries []*raftpb.Entry, hard *raftpb.HardState) {
+	s.erasure.count(entries)
 	s.history.update(func(h epoch.History) epoch.History {
 		s.Log.Append(entries, hard)
 		s.history.digests = datadir.Digest(s.history.digests, entries)

@@ -59,6 +59,7 @@ type Store struct {
 
 	logger  *slog.Logger
 	trimmer trimmer
+	erasure erasure
 	history history
 	dispute atomic.Pointer[datadir.Dispute]
 	// diskID is the ID that stays on a read replica's disk, while this run has another.
@@ -126,6 +127,9 @@ func Open(o Options) (_ *Store, err error) {
 	}
 	s.Applier = apply.New(s.Backend, s.versionRaised)
 	s.Receiver = snapshot.NewReceiver(snapshot.ReceiverOptions{Backend: s.Backend, WholeFiles: o.WholeFiles, Logger: o.Logger, Metrics: o.Metrics})
+	if s.LastIndex() > 0 {
+		s.EraseLog()
+	}
 	s.forks.start(id.Marks, o.Metrics)
 	s.trimmer = trimmer{
 		Retention: o.Retention, lastCut: s.Applier.Applied(),

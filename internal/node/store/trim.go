@@ -59,7 +59,7 @@ func (s *Store) Trim(applied, hold uint64, awaited ...uint64) {
 	if t.Every != 0 && applied >= t.lastCut+t.Every {
 		t.lastCut, t.target = applied, applied-min(applied, t.Keep)
 	}
-	upTo := min(t.target, applied, max(hold, t.mayHold))
+	upTo := min(max(t.target, s.erasure.through), applied, max(hold, t.mayHold))
 	if flushed := s.Backend.Flushed().Index; flushed < upTo {
 		s.Backend.FlushSoon(upTo)
 		upTo = flushed
@@ -78,7 +78,8 @@ func (s *Store) measureLog(hold uint64, awaited []uint64) {
 	if t.Every == 0 {
 		t.target = s.Log.KeepFrom(s.retained(inUse, awaited))
 	}
-	if hold < t.target {
+	s.tendErasure(s.retained(inUse, nil))
+	if hold < max(t.target, s.erasure.through) {
 		t.mayHold = s.Log.KeepFrom(s.roomToHold(inUse))
 	}
 }

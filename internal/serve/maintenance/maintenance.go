@@ -33,6 +33,7 @@ type File struct {
 // Defragment makes this replica's file as small as it can be, while it goes on serving. It succeeds
 // only if the file has lost all that was compacted before the call. The caller must be root.
 func (f File) Defragment(ctx context.Context, c state.Credential) error {
+	defer f.Store.EraseLog()
 	f.Reads.AwaitRound(batch.Prompt) // which lets a follower apply a compaction that has just been acknowledged
 	// A read at this file's floor fails if the cluster has a higher one, or cannot be asked.
 	_, doubt := f.Reads.Read(ctx, c, &pb.RangeRequest{Key: []byte{0}, Revision: max(f.Store.Backend.Mark().Floor, 1)}, read.Linearizable)

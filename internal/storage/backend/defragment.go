@@ -19,7 +19,10 @@ type defragmentation struct {
 	// to get there, or compacted values would stay.
 	floor int64
 	// whole is unset if it only has to erase what was held back from an earlier one.
-	whole  bool
+	whole bool
+	// settlesErasure is set if the flusher has begun it by itself, for an [erasure].
+	settlesErasure bool
+
 	began  time.Time
 	before int64 // the file's length then
 
@@ -31,7 +34,7 @@ type defragmentation struct {
 
 // Defragment makes the live file as small as it can be, while reads and writes
 // go on. Calls made during one defragmentation share the next. It goes on if ctx
-// ends first. It leaves what a pin holds, unless that is an inspection's.
+// ends first. It waits for the pins of inspections. What other pins hold is erased once they have ended.
 func (h *Handle) Defragment(ctx context.Context) error {
 	g := h.view.Load().generation
 	heldBack, err := g.defragment(ctx, true)
@@ -114,12 +117,15 @@ func (g *generation) tendDefragmentation() {
 		if d.heldBack = g.base.usage.Pinned > 0; d.whole {
 			g.recordDefragmentation(d)
 		}
-		g.endDefragmentation(nil)
+		g.endDefragmentation(g.noteErasure(d))
 	}
 	if g.defrag != nil {
 		return
 	}
-	if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag != nil {
+	if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag == nil {
+		g.defrag = g.dueErasure()
+	}
+	if g.defrag != nil {
 		g.defrag.began, g.defrag.before = time.Now(), g.base.usage.File
 		if g.defrag.whole {
 			g.file.engine.Purge()

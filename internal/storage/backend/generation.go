@@ -51,6 +51,7 @@ type generation struct {
 	leeway       leeway
 	merging      *merging // nil unless a step of the cleaner is under way
 	defrag       *defragmentation
+	erasure      erasure
 	flushDue     <-chan time.Time // nil while no flush is planned
 	lastIndex    uint64           // the published index, at the last pause
 	lastChange   time.Time        // when that was last found to have moved
@@ -92,6 +93,7 @@ func (g *generation) ended() bool { return g.life.Err() != nil }
 // run is the flusher. It ends by closing the file, or by retiring it.
 func (g *generation) run() {
 	h := g.handle
+	g.recallErasure()
 	for flush := true; !g.ended() && h.stopped() == nil; {
 		began := time.Now()
 		if g.file.report(g.work(flush)) != nil {

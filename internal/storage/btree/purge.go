@@ -29,6 +29,15 @@ func (f *File) PurgeHoles() {
 	f.cleaner.startShrinking()
 }
 
+// LastCommit returns the number of the last commit.
+func (f *File) LastCommit() uint64 { return f.root.Commit }
+
+// Holds reports whether anything that was let go of by a commit has yet to become a hole.
+func (f *File) Holds(commit uint64) bool {
+	f.reclaim()
+	return f.space.retiredBy(0, commit) > 0
+}
+
 // Purging reports whether a purge has yet to end.
 func (f *File) Purging() bool { return f.cleaner.purge != nil }
 

@@ -34,6 +34,8 @@ type keeper struct {
 	worker sync.WaitGroup
 	// upgraded is set once the files may hold what the third release cannot read.
 	upgraded atomic.Bool
+	// purged is the last segment whose file is not to be used again. It changes under mu.
+	purged atomic.Uint64
 	// freed is the files that can be used again, oldest first. It belongs to the worker.
 	freed []freedFile
 	// nextDrop is the earliest that another of them is removed.
@@ -49,8 +51,9 @@ type keeper struct {
 }
 
 type freedFile struct {
-	path  string
-	since time.Time
+	path   string
+	number uint64 // of the segment that it was
+	since  time.Time
 }
 
 // start runs the keeper, and beside it a task that reads its files.
@@ -130,7 +133,7 @@ func (k *keeper) run(ctx context.Context) {
 		case <-k.wake:
 		case <-surplus:
 		}
-		if err := errors.Join(k.free(ctx), k.prepare(ctx), k.summarize(), k.dropSurplus()); err != nil && ctx.Err() == nil {
+		if err := errors.Join(k.free(ctx), k.dropPurged(), k.prepare(ctx), k.summarize(), k.dropSurplus()); err != nil && ctx.Err() == nil {
 			k.logger.Warn("log upkeep failed and will be tried again", "error", err)
 			if wait.Sleep(ctx, retryRest) {
 				k.wake.Raise()
@@ -161,7 +164,7 @@ func (k *keeper) free(ctx context.Context) error {
 			pause time.Duration
 			err   error
 		)
-		if k.upgraded.Load() && size >= max(wanted, minSegmentBytes)/2 && size <= 2*maxSegmentBytes {
+		if k.upgraded.Load() && !k.purges(s.number) && size >= max(wanted, minSegmentBytes)/2 && size <= 2*maxSegmentBytes {
 			err = k.keepForReuse(s)
 		} else {
 			pause, err = freeRest, removeIfThere(stepTrimRemove, s.path)
@@ -183,7 +186,7 @@ func (k *keeper) keepForReuse(s *segment) error {
 	path := s.pathWith(freedSuffix)
 	err := vfs.Rename(stepTrimKeep, s.path, path)
 	if err == nil {
-		k.freed = append(k.freed, freedFile{path, time.Now()})
+		k.freed = append(k.freed, freedFile{path, s.number, time.Now()})
 	} else if errors.Is(err, fs.ErrNotExist) { // an earlier try failed after it took effect
 		return removeIfThere(stepTrimRemove, path)
 	}
@@ -236,7 +239,7 @@ func (k *keeper) prepare(ctx context.Context) error {
 		spare *segment
 		err   error
 	)
-	if last := len(k.freed) - 1; last >= 0 {
+	if last := len(k.freed) - 1; last >= 0 && !k.purges(k.freed[last].number) {
 		spare, err = reuseSegment(k.freed[last].path, newest+1)
 		k.freed = k.freed[:last]
 	} else {

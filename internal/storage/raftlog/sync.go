@@ -197,7 +197,7 @@ func (l *Log) writeBatch(b *batch) error {
 			return w.fail(err)
 		}
 	}
-	if w.end+b.size() > w.segment.size {
+	if w.end+b.size() > w.segment.size || w.end > firstFrame && l.keeper.purges(w.segment.number) {
 		// Without a spare the segment just grows, which is slower but needs no file.
 		if spare := l.keeper.takeSpare(); spare != nil {
 			w.segment, w.end = spare, firstFrame
@@ -226,7 +226,8 @@ func (l *Log) writeBatch(b *batch) error {
 		w.segment.summary.add(&w.frames[i])
 	}
 	l.keeper.sealBefore(w.segment)
-	if w.orderedIn != w.segment && end > max(w.segment.size/4, minSegmentBytes/2) {
+	needsSpare := end > max(w.segment.size/4, minSegmentBytes/2) || l.keeper.purges(w.segment.number)
+	if needsSpare && w.orderedIn != w.segment {
 		rate := float64(w.written) / max(time.Since(w.orderedAt), leastLife/10).Seconds()
 		l.keeper.wantSpare(w.segment, orderAfter(max(end, w.segment.size), l.Weight(0, math.MaxUint64), rate))
 		w.orderedIn, w.orderedAt, w.written = w.segment, time.Now(), 0

@@ -1,0 +1,92 @@
+package store_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swapline/swapline/internal/node/apply"
+	"github.com/swapline/swapline/internal/node/store"
+	"github.com/swapline/swapline/internal/node/store/storetest"
+	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/wait/waittest"
+)
+
+const erasedValue = "hunter2-the-erased-value"
+
+func logHolds(t *testing.T, d storetest.Disk, value string) bool {
+	paths, err := filepath.Glob(filepath.Join(d.Dir.Live().Log(), "*"))
+	must(t, err)
+	return slices.ContainsFunc(paths, func(path string) bool {
+		content, err := os.ReadFile(path)
+		return err != nil || bytes.Contains(content, []byte(value)) // a file that has just been renamed may hold it
+	})
+}
+
+// rewriteOf puts a large value, and returns a rewrite that changes one byte of it.
+func rewriteOf(t *testing.T, d storetest.Disk, size int) state.Command {
+	key, value := []byte("large"), []byte(rand.Text())
+	for len(value) < size {
+		value = append(value, rand.Text()...)
+	}
+	writeDurably(t, d, 1, &pb.PutRequest{Key: key, Value: value})
+	value[0]++
+	unchanged := &pb.Compare{
+		Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: d.Backend.Mark().Revision},
+	}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+	swap, err := state.Request(state.Credential{}, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{put}})
+	must(t, err)
+	view := d.Backend.Pin()
+	defer view.Release()
+	rewrite := swap.AsRewrite(view)
+	if rewrite == nil {
+		t.Fatal("the swap is no rewrite")
+	}
+	return rewrite
+}
+
+// Promises: security-11.
+func TestAnErasedValueLeavesTheLogThoughLaterWritesAreRewrites(t *testing.T) {
+	const size, retained = 32 << 10, 2 << 20
+	for name, restart := range map[string]bool{"in the same run": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			d := storetest.Found(t, store.Retention{}, self)
+			writeDurably(t, d, 1, &pb.PutRequest{Key: []byte("secret"), Value: []byte(erasedValue)})
+			rewrite, away := rewriteOf(t, d, size), d.LastIndex()
+			if d.EraseLog(); restart {
+				d.Stop()
+				var err error
+				d, err = storetest.Open(t, d.Dir.Path(), store.Retention{})
+				must(t, err)
+			}
+			write := func() {
+				entry, applied := &raftpb.Entry{Index: new(d.LastIndex() + 1), Term: new(uint64(1)), Data: rewrite}, make(chan struct{})
+				d.Append([]*raftpb.Entry{entry}, nil)
+				d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
+				<-applied
+				must(t, d.Log.Sync())
+				must(t, d.Backend.Flush(t.Context()))
+				d.Retain(retained)
+				d.Trim(d.LastIndex(), store.NoHold, away)
+			}
+			for range retained/size - 2 {
+				write()
+			}
+			storetest.Equal(t, "first index, before the usual amount is written", d.FirstIndex(), 2)
+			// The log's next files are made in the background.
+			waittest.Until(t, "the value to leave the log", func() bool {
+				if d.LogSize() < retained/32 {
+					write()
+				}
+				return !logHolds(t, d, erasedValue)
+			})
+		})
+	}
+}
