@@ -291,7 +291,8 @@ func (a *Audit) compare(r *round) (complete bool) {
 // publish gives read replicas the hash to compare with.
 func (a *Audit) publish(own raftnode.StateHash, v auditResult) {
 	agreed := own
-	if agreed.Hash = v.hash; v.mixed { // as the hash of no build, it puts one that differs in dispute, and takes nobody's disk
+	agreed.Hash = v.hash
+	if v.mixed { // as the hash of no build, it puts one that differs in dispute, and takes nobody's disk
 		agreed = raftnode.StateHash{Audit: agreed.Audit}
 	}
 	a.agreed.Store(&agreed)

@@ -26,7 +26,7 @@ type auditResult struct {
 	silent int
 }
 
-// inUpgrade is the result in a cluster that has yet to reach this build's version. A silent voter may have an older build.
+// inUpgrade is the result in a cluster that is below this build's version. A silent voter may have an older build.
 func (v auditResult) inUpgrade() auditResult {
 	if v.silent > 0 {
 		v.mixed, v.decided = true, v.decided && len(v.differing) == 0

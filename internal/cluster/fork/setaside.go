@@ -92,7 +92,8 @@ func (e *Examiner) sidesOf(disk datadir.Account) (sides []setAsideSide) {
 			sides = append(sides, side)
 		}
 	}
-	if former.Blank = true; len(sides) == 0 && (len(id.Marks) > 0 || len(former.Lineage.Replaces) > 0) {
+	former.Blank = true
+	if len(sides) == 0 && (len(id.Marks) > 0 || len(former.Lineage.Replaces) > 0) {
 		sides = append(sides, former)
 	}
 	return sides

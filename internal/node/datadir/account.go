@@ -63,7 +63,8 @@ func (d Disk) Account() (a Account, err error) {
 	if refused(fileErr) {
 		return Account{}, fileErr
 	}
-	if a.Cluster = a.Identity.Cluster; !hasIdentity {
+	a.Cluster = a.Identity.Cluster
+	if !hasIdentity {
 		a.Cluster = a.FileCluster
 	}
 	run, err := raftlog.LastRun(d.Log())
@@ -136,7 +137,8 @@ func (d Disk) historyOf(run raftlog.Run, known ...epoch.Epoch) (epoch.History, e
 	if head < 0 { // with no ID it would pass for another leader's
 		h.Epochs = h.Epochs[1:]
 	}
-	if h.Committed = min(run.Committed, h.Last); h.At(h.Committed).First == 0 {
+	h.Committed = min(run.Committed, h.Last)
+	if h.At(h.Committed).First == 0 {
 		return epoch.History{}, errNoEpoch
 	}
 	return h.Undigested(), nil

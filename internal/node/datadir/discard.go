@@ -117,7 +117,8 @@ func (d Disk) supersededBy(cluster uint64, history epoch.History) bool {
 	}
 	for _, own := range a.Histories {
 		relation := epoch.Compare(own, history)
-		if relation == epoch.Forked || relation == epoch.Unknown && own.Newest().ID != 0 || own.Committed > history.Committed {
+		mayBeForked := relation == epoch.Forked || relation == epoch.Unknown && own.Newest().ID != 0
+		if mayBeForked || own.Committed > history.Committed {
 			return false
 		}
 	}

@@ -41,7 +41,8 @@ func rewriteOf(t *testing.T, d storetest.Disk, size int) state.Command {
 		Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: d.Backend.Mark().Revision},
 	}
 	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
-	swap, err := state.Request(state.Credential{}, &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{put}})
+	txn := &pb.TxnRequest{Compare: []*pb.Compare{unchanged}, Success: []*pb.RequestOp{put}}
+	swap, err := state.Request(state.Credential{}, txn)
 	must(t, err)
 	view := d.Backend.Pin()
 	defer view.Release()
@@ -52,7 +53,6 @@ func rewriteOf(t *testing.T, d storetest.Disk, size int) state.Command {
 	return rewrite
 }
 
-// Promises: security-11.
 func TestAnErasedValueLeavesTheLogThoughLaterWritesAreRewrites(t *testing.T) {
 	const size, retained = 32 << 10, 2 << 20
 	for name, restart := range map[string]bool{"in the same run": false, "after a restart": true} {
@@ -60,14 +60,16 @@ func TestAnErasedValueLeavesTheLogThoughLaterWritesAreRewrites(t *testing.T) {
 			d := storetest.Found(t, store.Retention{}, self)
 			writeDurably(t, d, 1, &pb.PutRequest{Key: []byte("secret"), Value: []byte(erasedValue)})
 			rewrite, away := rewriteOf(t, d, size), d.LastIndex()
-			if d.EraseLog(); restart {
+			d.EraseLog()
+			if restart {
 				d.Stop()
 				var err error
 				d, err = storetest.Open(t, d.Dir.Path(), store.Retention{})
 				must(t, err)
 			}
 			write := func() {
-				entry, applied := &raftpb.Entry{Index: new(d.LastIndex() + 1), Term: new(uint64(1)), Data: rewrite}, make(chan struct{})
+				entry := &raftpb.Entry{Index: new(d.LastIndex() + 1), Term: new(uint64(1)), Data: rewrite}
+				applied := make(chan struct{})
 				d.Append([]*raftpb.Entry{entry}, nil)
 				d.Applier.Enqueue([]apply.Entry{apply.FromLog(entry)}, func([]state.Member) { close(applied) })
 				<-applied

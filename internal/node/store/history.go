@@ -198,7 +198,8 @@ func (s *Store) saveBoundaries() {
 			return
 		}
 		known, provenance, saved := s.History().TermBoundaries(), s.provenance(), s.Identity()
-		sameProvenance := provenance.Epoch == saved.Provenance.Epoch && provenance.Lineage.Name == saved.Provenance.Lineage.Name
+		sameProvenance := provenance.Epoch == saved.Provenance.Epoch &&
+			provenance.Lineage.Name == saved.Provenance.Lineage.Name
 		if slices.Equal(known, saved.Landmarks) && saved.Admitted.Last == 0 && sameProvenance {
 			return
 		}

@@ -122,7 +122,8 @@ func (g *generation) tendDefragmentation() {
 	if g.defrag != nil {
 		return
 	}
-	if g.defrag = g.takeQueuedDefrag(g.swept); g.defrag == nil {
+	g.defrag = g.takeQueuedDefrag(g.swept)
+	if g.defrag == nil {
 		g.defrag = g.dueErasure()
 	}
 	if g.defrag != nil {

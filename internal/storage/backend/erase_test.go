@@ -7,7 +7,6 @@ import (
 	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
-// Promises: security-11, format-6.
 func TestWhatAPinHeldThroughADefragmentationIsErasedOnceItEnds(t *testing.T) {
 	r := healthyReplica(t)
 	pinned := r.Pin()

@@ -133,7 +133,8 @@ func (k *keeper) run(ctx context.Context) {
 		case <-k.wake:
 		case <-surplus:
 		}
-		if err := errors.Join(k.free(ctx), k.dropPurged(), k.prepare(ctx), k.summarize(), k.dropSurplus()); err != nil && ctx.Err() == nil {
+		err := errors.Join(k.free(ctx), k.dropPurged(), k.prepare(ctx), k.summarize(), k.dropSurplus())
+		if err != nil && ctx.Err() == nil {
 			k.logger.Warn("log upkeep failed and will be tried again", "error", err)
 			if wait.Sleep(ctx, retryRest) {
 				k.wake.Raise()

@@ -56,7 +56,8 @@ func (s *syncer) run(ctx context.Context, rewrite func(), logger *slog.Logger) {
 		if err != nil && !failing {
 			logger.Warn("cannot keep the lasting counter, so a rollback may go unnoticed after a reboot", "error", err)
 		}
-		if failing = err != nil; wait.Sleep(ctx, syncPause) && failing {
+		failing = err != nil
+		if wait.Sleep(ctx, syncPause) && failing {
 			rewrite()
 		}
 	}
