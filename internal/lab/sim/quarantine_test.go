@@ -159,6 +159,20 @@ func TestAnAdmittedVoterWithNoFileStillShowsItsQuarantinedDisk(t *testing.T) {
 //
 // Promises: fork-8.
 func TestAReadReplicasQuarantinedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
+	playQuarantineAfterARestore(t, func(_ operator, reader *machine) {
+		reader.config.Prefixes = state.NewPrefixes(markerKey)
+	})
+}
+
+// Only the identity then says which cluster the disk's has replaced.
+//
+// Promises: fork-8.
+func TestAReadReplicasDamagedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
+	playQuarantineAfterARestore(t, operator.garbleStorageFile)
+}
+
+// playQuarantineAfterARestore takes what makes the read replica quarantine its disk.
+func playQuarantineAfterARestore(t *testing.T, cause func(o operator, reader *machine)) {
 	playStory(t, 1, func(o operator) {
 		reader := o.machines[o.Voters]
 		o.install(torture.Load{})
@@ -177,7 +191,7 @@ func TestAReadReplicasQuarantinedDiskStopsTheClusterFromBeforeARestore(t *testin
 		o.start(o.voters()...)
 		o.write(o.machines[0])
 
-		reader.config.Prefixes = state.NewPrefixes(markerKey) // so it quarantines its disk
+		cause(o, reader)
 		o.start(reader)
 		o.watchFor(10*time.Second, lost, reader)
 		o.awaitConflict(o.voters()...)

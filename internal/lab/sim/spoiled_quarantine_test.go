@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/swapline/swapline/internal/lab/torture"
-	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
@@ -97,35 +96,5 @@ func TestAReplicaServesNobodyWhileItCannotReadItsQuarantinedDisk(t *testing.T) {
 		keeper.disk.quarantineFails.Store(false)
 		o.awaitConflict(rest...)
 		o.choose(rest[0], saved, o.machines...)
-	})
-}
-
-// Only the identity then says which cluster the disk's has replaced.
-//
-// Promises: fork-8.
-func TestAReadReplicasDamagedDiskStopsTheClusterFromBeforeARestore(t *testing.T) {
-	playStory(t, 1, func(o operator) {
-		reader := o.machines[o.Voters]
-		o.install(torture.Load{})
-		o.requireAllServe()
-		path, _ := o.backUp()
-		pictures := picturesOf(o.voters())
-		o.restore(path, backup.Options{}, o.voters()...)
-		o.start(o.voters()...)
-		o.read(o.write(o.machines[0]), reader)
-		time.Sleep(5 * time.Second) // for it to have a file
-		lost := o.write(o.machines[0])
-		time.Sleep(5 * time.Second) // for its disk to have the write
-		o.crash(o.machines...)
-		for _, p := range pictures {
-			o.revertUnseen(p)
-		}
-		o.start(o.voters()...)
-		o.write(o.machines[0])
-
-		o.garbleStorageFile(reader)
-		o.start(reader)
-		o.watchFor(10*time.Second, lost, reader)
-		o.awaitConflict(o.voters()...)
 	})
 }

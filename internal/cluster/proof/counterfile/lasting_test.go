@@ -136,3 +136,16 @@ func TestNoCounterIsMapped(t *testing.T) {
 		}
 	}
 }
+
+// An empty directory would otherwise pass for a first start, though its volume may only be unmounted.
+func TestAVolumeNoteThatCannotBeReadDoesNotPassForNone(t *testing.T) {
+	m, data := machine{runtimeDir: t.TempDir()}, t.TempDir()
+	c := open(t, m, "")
+	c.NoteVolume("a", data, true)
+	path := filepath.Join(c.places[0].dir, c.volume.fileName)
+	must(t, os.Mkdir(path, 0o700))
+	c.NoteVolume("a", data, true)
+	if got := c.FormerVolume(); got != path {
+		t.Errorf("the former volume's note is %q", got)
+	}
+}

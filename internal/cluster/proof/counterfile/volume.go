@@ -5,7 +5,9 @@ package counterfile
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,9 +58,9 @@ func (c *Counter) notesAnotherVolume(dir string) bool {
 	if checkOwn(dir) != nil {
 		return false
 	}
-	noted, _ := os.ReadFile(filepath.Join(dir, c.volume.fileName)) // there is usually none
+	noted, err := os.ReadFile(filepath.Join(dir, c.volume.fileName))
 	if len(noted) == 0 {
-		return false
+		return err != nil && !errors.Is(err, fs.ErrNotExist) // one that cannot be read may name another
 	}
 	// A reboot may give the root disk the number that the volume had. But it gets a note only while it lacks the data.
 	nowOnRootDisk := slices.Contains(c.machine.rootDirs(), dir) && sameVolume(dir, c.volume.dataDir)
