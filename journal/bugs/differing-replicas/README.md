@@ -8,6 +8,7 @@
 |---|---|---|
 | [concession-outlives-its-dispute](concession-outlives-its-dispute.md) | A concession outlived its dispute | fixed |
 | [copies-are-a-majority-in-an-upgrade](copies-are-a-majority-in-an-upgrade.md) | A wrong voter and its copy served during an upgrade | fixed |
+| [corrupt-state-passes-for-a-fork](corrupt-state-passes-for-a-fork.md) | A corrupt state can pass for a fork | open |
 | [dispute-and-a-voter-that-needs-a-file](dispute-and-a-voter-that-needs-a-file.md) | A dispute never ended if the third voter needed a file | fixed |
 | [dispute-refuses-removals](dispute-refuses-removals.md) | A member could not be removed during a dispute | fixed |
 | [healing-disk-chooses-a-side](healing-disk-chooses-a-side.md) | A disk that healed in a dispute chose the other side | fixed |

@@ -15,7 +15,8 @@
 **Why it was undone.** A model-run test of the fix, 9e85bc4c, lost an acknowledged write. A voter had really moved, on an image of its volume, while the third voter was down. It saved a write and rebooted, and then its old machine started again.
 By the third voter's old list, the moved voter was an idle copy, so the stale original displaced it. "Nothing since its start" says nothing of earlier runs. The old bug only makes the cluster wait.
 
-**Left to try.** Displace a process only if its log and term are not ahead of the other's.
+**Weighed, and not built.** To displace a process only if its log and term are not ahead would have saved that write, but not a vote in the same term. And the original also gives way as rolled back, since the peers have saved the copy's raised counter.
+They must save that, or a volume that has moved could be rolled back to its old machine's counter unseen. To take it back on one voter's judgement risks a write, in order to spare a wait.
 
 **Test.** `TestClusterOutlastsACopyThatStartsWhileItsOriginalIsCutOff` (lab/scenarios) is expected to fail.
 

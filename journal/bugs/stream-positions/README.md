@@ -14,6 +14,7 @@
 | [quiet-watch-cancelled-by-a-move](quiet-watch-cancelled-by-a-move.md) | A move ended a quiet watch as compacted | fixed |
 | [quiet-watch-cancelled-by-first-compaction](quiet-watch-cancelled-by-first-compaction.md) | A move sent no progress if its own file had not been compacted | fixed |
 | [refusal-cancels-nodes-quiet-watches](refusal-cancels-nodes-quiet-watches.md) | One refused watch had a Node client's quiet watches cancelled | fixed |
+| [status-names-an-older-revision](status-names-an-older-revision.md) | Status names a revision below one that the replica has shown | not a bug |
 | [stop-cuts-off-nodes-progress](stop-cuts-off-nodes-progress.md) | A stop cut off the progress of a client other than Go's | fixed |
 | [ttl-follows-a-zero-on-a-stream](ttl-follows-a-zero-on-a-stream.md) | A stream gave a TTL for a lease that it had called gone | fixed |
 | [watch-moved-before-its-start](watch-moved-before-its-start.md) | A watch that was moved before its replica reached its start heard an earlier event | fixed |
