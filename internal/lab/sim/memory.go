@@ -18,7 +18,10 @@ import (
 
 // revertWithMemory has a bare majority save a write. All but one of those go back with their counters, and go on
 // with the voters that were behind. When that one returns, nobody may answer until an operator has chosen.
-func (o operator) revertWithMemory() {
+func (o operator) revertWithMemory() { o.revertWithMemoryBeside(func(keeper *machine) { o.start(keeper) }) }
+
+// revertWithMemoryBeside takes the way in which the voter with the write returns.
+func (o operator) revertWithMemoryBeside(bringBack func(keeper *machine)) {
 	if o.Counters == Nowhere {
 		return
 	}
@@ -45,7 +48,7 @@ func (o operator) revertWithMemory() {
 	o.start(slices.Concat(behind, reverted, readers)...)
 	saved := o.writeSome(behind[0])
 
-	o.start(keeper)
+	bringBack(keeper)
 	o.awaitConflict(o.machines...)
 	if o.watchFor(time.Second, saved, o.machines...) {
 		o.must(errors.New("a replica answers, though no operator has chosen a history"))

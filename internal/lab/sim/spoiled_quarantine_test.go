@@ -12,7 +12,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/datadir"
-	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -35,30 +34,9 @@ func (o operator) loseWriteBeside(keeper *machine) (lost, saved marker) {
 	return lost, saved
 }
 
-// garble overwrites all of a stopped machine's file.
-func (o operator) garble(path string) {
-	content, err := vfs.ReadFile(path)
-	o.must(err)
-	o.must(vfs.WriteFile("operator", path, []byte(strings.Repeat("?", len(content)))))
-}
-
-func (o operator) garbleStorageFile(m *machine) {
-	path, err := backend.NewestFile(datadir.LiveIn(m.DataDir()).State())
-	o.must(err)
-	o.garble(path)
-}
-
 // Promises: fork-8, disk-13.
 func TestAQuarantinedDiskWithAPartSpoiledStillStopsTheStore(t *testing.T) {
-	identityOf := func(m *machine) string { return filepath.Join(string(datadir.LiveIn(m.DataDir())), "identity.json") }
-	for name, spoil := range map[string]func(operator, *machine){
-		"damaged-file": operator.garbleStorageFile,
-		"missing-file": func(o operator, m *machine) {
-			o.must(vfs.RemoveAll("operator", datadir.LiveIn(m.DataDir()).State()))
-		},
-		"damaged-identity": func(o operator, m *machine) { o.garble(identityOf(m)) },
-		"missing-identity": func(o operator, m *machine) { o.must(vfs.Remove("operator", identityOf(m))) },
-	} {
+	for name, spoil := range spoilings {
 		t.Run(name, func(t *testing.T) {
 			playStory(t, 0, func(o operator) {
 				o.install(torture.Load{})
