@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/format2"
 	"github.com/swapline/swapline/internal/storage/format2/format2test"
@@ -141,6 +143,9 @@ func swapScenarios() []scenario {
 		{name: "recovery of an install", voters: 3, prepare: dieInInstall, points: at("open.syncdir", "open.remove", "log.write", "log.sync")},
 		{name: "defragmentation", voters: 1, prepare: defragment(0), points: slices.Concat(
 			passes(2, "clean.extent"), at("clean.sync", "clean.truncate", "clean.punch"), passes(4, "flush.root"),
+		)},
+		{name: "defragmentation beside a backup", voters: 1, prepare: defragmentBesideBackup, points: at(
+			"erase.create", "erase.syncdir", "erase.remove",
 		)},
 		{name: "retiring a large file", voters: 3, prepare: retireLargeFile, points: at("retire.truncate")},
 	}
@@ -353,6 +358,22 @@ func defragment(megabytes int) func(*rig) func() {
 				time.Sleep(2 * writeRest)
 			}
 		}
+	}
+}
+
+// defragmentBesideBackup leaves something to erase, which a backup that is not read holds until it is given up.
+func defragmentBesideBackup(r *rig) func() {
+	r.serve()
+	r.write(r.victim, 24, 1<<20)
+	ctx, giveUp := context.WithCancel(r.t.Context())
+	backup, err := pb.NewMaintenanceClient(r.victim.Conn()).Snapshot(ctx, &pb.SnapshotRequest{})
+	r.must(err)
+	_, err = backup.Recv()
+	r.must(err)
+	r.write(r.victim, trimEvery, valueBytes)
+	return func() {
+		defer giveUp()
+		_ = r.defragment() // the fault may fail it
 	}
 }
 

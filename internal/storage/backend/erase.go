@@ -42,7 +42,7 @@ func (g *generation) noteErasure(d *defragmentation) error {
 	switch {
 	case d.whole && d.heldBack:
 		e.owed, e.heldAt = true, g.file.engine.LastCommit()-1
-		return vfs.WriteFile(stepEraseNote, g.erasePath(), nil)
+		return g.saveErasure()
 	case d.settlesErasure:
 		e.owed = false
 		if err := vfs.Remove(stepEraseRemove, g.erasePath()); !errors.Is(err, fs.ErrNotExist) {
@@ -50,6 +50,17 @@ func (g *generation) noteErasure(d *defragmentation) error {
 		}
 	}
 	return nil
+}
+
+func (g *generation) saveErasure() error {
+	note, err := vfs.Create(stepEraseCreate, g.erasePath())
+	if err == nil {
+		err = note.Close()
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return vfs.SyncDir(stepEraseSyncDir, g.handle.opts.Dir)
 }
 
 // dueErasure returns the defragmentation that erases what was held back, once nothing holds that.

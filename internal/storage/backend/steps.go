@@ -22,8 +22,9 @@ const (
 	stepInstallRename  vfs.Step = "install.rename"
 	stepInstallSyncDir vfs.Step = "install.syncdir"
 
-	stepEraseNote   vfs.Step = "erase.note"
-	stepEraseRemove vfs.Step = "erase.remove"
+	stepEraseCreate  vfs.Step = "erase.create"
+	stepEraseSyncDir vfs.Step = "erase.syncdir"
+	stepEraseRemove  vfs.Step = "erase.remove"
 
 	stepRetireRemove   vfs.Step = "retire.remove"
 	stepRetireTruncate vfs.Step = "retire.truncate"
