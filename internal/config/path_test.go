@@ -9,3 +9,10 @@ func TestAPathWithAColonIsNoURL(t *testing.T) {
 		}
 	}
 }
+
+func TestAPathThatOnlyAShellWouldExpandIsRefused(t *testing.T) {
+	if _, _, err := parse(t, "", "data-dir: ~/x\n"); err == nil {
+		t.Error("the data would go into a folder named ~")
+	}
+	mustParse(t, "", "data-dir: ./~/x\n")
+}

@@ -1,10 +1,13 @@
 package uplink
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // A wire sends what it is given in order, at a rate in bytes a second.
@@ -221,6 +224,17 @@ func TestACrowdBehindASlowLinkOfItsOwnHoldsUpNoOtherClient(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACrowdBehindASlowLinkOfItsOwnHoldsUpNoDistantClient(t *testing.T) {
+	var fault error
+	synctest.Test(t, func(t *testing.T) {
+		slow, distant := crowd{count: 100, far: &wire{rate: 25e6}}, crowd{count: 1, roundTrip: 20 * time.Millisecond}
+		if _, share := play(newWire(100e6), 3, slow, distant); share < 0.25 {
+			fault = fmt.Errorf("the distant client got %.3f of the rate, of which three quarters were free", share)
+		}
+	})
+	knownbug.Fails(t, fault)
 }
 
 func TestACrowdOfSmallWritesKeepsTheQueueShortHoweverItIsAcknowledged(t *testing.T) {

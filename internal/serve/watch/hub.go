@@ -251,6 +251,7 @@ func (h *Hub) stop(cause error) {
 	h.tails.pins.Close()
 	h.shelf.clear()
 	h.Lender.grace.end()
+	h.Lender.backlogs.end()
 }
 
 // advance takes the applier's batches. They make one delivery, so a hub that is late sends fewer responses.

@@ -110,7 +110,9 @@ type Lender struct {
 
 	changes changeLog
 	grace   grace
-	recent  recentKeys
+	// backlogs has the views of the latest answers with referrals. A borrower that cannot resolve one asks again.
+	backlogs grace
+	recent   recentKeys
 }
 
 // Lend answers one request on a line: with a ruling, and then with every excerpt up to the
@@ -122,7 +124,12 @@ func (l *Lender) Lend(line Line, encoded []byte) error {
 	}
 	view := l.pin()
 	defer view.Release()
-	r := ruling{At: checkpointOf(view), Floor: view.Mark().Floor}
+	events := view
+	if asked.Want.From < view.Mark().Floor {
+		events = l.backlogs.pin(asked.Want.From, func() *backend.View { view.Retain(); return view })
+		defer events.Release()
+	}
+	r := ruling{At: checkpointOf(view), Floor: events.Mark().Floor}
 	if r.At.AuthRevision == unknownAuth {
 		return errNotLending
 	}
@@ -141,13 +148,31 @@ func (l *Lender) Lend(line Line, encoded []byte) error {
 	if compressing, ok := line.(CompressingLine); ok && asked.Unpacks {
 		asked.Want.compresses = compressing.Compresses
 	}
-	frames := [][]byte{head}
-	return eachExcerpt(view, asked.Want, func(excerpt []byte) error {
+	if asked.Want.Holds == 0 {
+		_, err := l.send(line, head, events, asked.Want)
+		return err
+	}
+	events.Retain()
+	drop := l.backlogs.keep(events, func() {})
+	excerpts, err := l.send(line, head, events, asked.Want)
+	if excerpts > 1 || err != nil {
+		time.AfterFunc(graceTime, drop) // the borrower may still be reading
+	} else {
+		drop()
+	}
+	return err
+}
+
+// send writes a ruling and the excerpts, and counts those.
+func (l *Lender) send(line Line, ruling []byte, view *backend.View, want Want) (excerpts int, err error) {
+	frames := [][]byte{ruling}
+	err = eachExcerpt(view, want, func(excerpt []byte) error {
 		if !l.ready() { // asked last, as reading may have found damage
 			return errNotLending
 		}
 		err := line.WriteFrames(append(frames, excerpt)...)
-		frames = nil
+		frames, excerpts = nil, excerpts+1
 		return err
 	})
+	return excerpts, err
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -238,62 +236,4 @@ func (w *outsideWant) appendFitting(b []byte, view *backend.View, end int64, mos
 func (w *outsideWant) takes(event state.Event) bool {
 	types := selection{noPut: w.NoPut, noDelete: w.NoDelete}
 	return !types.filters(event) && w.Within.Holds(event.Kv.Key)
-}
-
-// grace keeps the views from just before the latest compactions. A partial replica's outside watchers
-// are always a moment behind, and a compaction at the newest revision would otherwise cancel them.
-type grace struct {
-	mu    sync.Mutex
-	views []graceView // oldest first
-	ended bool
-}
-
-type graceView struct {
-	*backend.View
-	released func()
-}
-
-// Compacting is called while the published view is the last before a compaction, if partial replicas are
-// being fed. It calls released once it has let go of that view.
-func (l *Lender) Compacting(released func()) {
-	g := &l.grace
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.ended || len(g.views) == mostGrace {
-		released()
-		return
-	}
-	g.views = append(g.views, graceView{l.pin(), released})
-	time.AfterFunc(graceTime, func() { g.drop(1) })
-}
-
-func (g *grace) drop(count int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	count = min(count, len(g.views))
-	for _, view := range g.views[:count] {
-		view.Release()
-		view.released()
-	}
-	g.views = slices.Delete(g.views, 0, count)
-}
-
-func (g *grace) end() {
-	g.mu.Lock()
-	g.ended = true
-	g.mu.Unlock()
-	g.drop(mostGrace)
-}
-
-// pin returns the oldest view that has a revision, or else the newest.
-func (g *grace) pin(revision int64, newest func() *backend.View) *backend.View {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, view := range g.views {
-		if view.Mark().Floor <= revision && revision <= view.Mark().Revision {
-			view.Retain()
-			return view.View
-		}
-	}
-	return newest()
 }

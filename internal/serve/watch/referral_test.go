@@ -102,6 +102,31 @@ func TestWholeEventsFollowReferralsThatCannotBeResolved(t *testing.T) {
 	}
 }
 
+// Promises: watch-6.
+func TestNoCompactionOvertakesABorrowerThatMustAskAgain(t *testing.T) {
+	f := newFixture(t, 0)
+	f.rewriteAll(0)
+	c := f.connectWithWindow(caller{}, 1000)
+	c.watch(&pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("zz"), PrevKv: true})
+	f.lagBehindLender()
+	defer f.lender.Lender.backlogs.end()
+	for i := range referredKeys {
+		f.Do(put(fmt.Sprint("k", i), "so short that one excerpt would grow to hold every previous value"))
+	}
+	f.rewriteAll(1)
+	f.Do(put("z", "last"))
+
+	first := f.stream(func() {})
+	f.Do(&pb.CompactionRequest{Revision: f.Revision()})
+	second := f.stream(func() {})
+	if first[0].Want.Holds == 0 || len(second) == 0 || second[0].Want.From != first[0].Want.From {
+		t.Fatalf("it asked for %+v, and then for %+v", first, second)
+	}
+	if events := c.through("z"); len(events) != 2*referredKeys+1 {
+		t.Errorf("the watcher got %d events", len(events))
+	}
+}
+
 func TestFileThatMayNotBeServedResolvesNoReferral(t *testing.T) {
 	f := newFixture(t, 0)
 	f.Do(put("a", "1"))

@@ -170,7 +170,8 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 func (t *tender) borrow(ctx context.Context) (loan, bool) {
 	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
 	loan, err := t.hub.borrow(t.source(ctx, peer), t.forHead, t.forParked)
-	if t.misses++; err == nil && loan.news {
+	t.misses++
+	if err == nil && (loan.news || loan.more) {
 		t.misses = 0
 	} else if !peer.Upstream {
 		t.turn++

@@ -39,3 +39,4 @@
 | [chart-restore-strands-voters-on-zonal-volumes](chart-restore-strands-voters-on-zonal-volumes.md) | After the chart's restore, most voters could not be scheduled on zonal volumes | fixed |
 | [roll-never-mends-crashing-voters](roll-never-mends-crashing-voters.md) | `chart/roll` waited for ever if two or more voters crashed on a bad value | fixed |
 | [lost-pods-raise-no-alert](lost-pods-raise-no-alert.md) | On Kubernetes, lost voters raised no alert | fixed |
+| [tilde-in-a-path-is-plain-text](tilde-in-a-path-is-plain-text.md) | `data-dir: ~/x` passed the check, and named a folder called ~ | fixed |
