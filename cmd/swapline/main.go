@@ -42,7 +42,7 @@ type commandLine struct {
 	Migrate  migrateCommand  `cmd:"" help:"Watch a new cluster follow a running etcd, and have it take over."`
 	Region   regionCommand   `cmd:"" help:"Register a standby region, and move the voters there."`
 	Accept   acceptCommand   `cmd:"" help:"Start again from the disks that are left, after losing the majority."`
-	Resume   resumeCommand   `cmd:"" help:"Let a bare majority go on, when it waits for another voter after a reboot."`
+	Resume   resumeCommand   `cmd:"" help:"Let a majority go on that waits for absent voters after a reboot."`
 	Torture  tortureCommand  `cmd:"" help:"Check every promise under load and faults."`
 	Demo     demoCommand     `cmd:"" help:"Watch a replica swap in a snapshot under load, with every answer checked."`
 	Dev      devCommand      `cmd:"" help:"Run five replicas on this machine until Ctrl-C."`

@@ -21,7 +21,7 @@ type replaceCommand struct {
 
 func (c *replaceCommand) Help() string {
 	return `The read replica becomes a voter with the data that it has. The old voter goes on as a read replica,
-now or when it returns. No replica's settings need to change.
+now or when it returns. No settings need to change, except for a later restore.
 
 The command is safe to repeat. If it is interrupted, the cluster finishes what it has begun.`
 }

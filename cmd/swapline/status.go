@@ -13,7 +13,7 @@ import (
 )
 
 type statusCommand struct {
-	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs. Any one reports on every replica."`
+	Endpoints []string `default:"localhost:2379" env:"SWAPLINE_ENDPOINTS" help:"Client URLs. Any one reports on all."`
 	clientTLS
 	Timeout time.Duration `default:"3s" help:"How long to wait for an answer."`
 	For     time.Duration `help:"Time the syncs of logs for this long (default: since each replica started)."`

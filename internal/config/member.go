@@ -60,7 +60,7 @@ type Membership struct {
 	HeartbeatInterval   uint32   `default:"100" help:"Milliseconds between a leader's heartbeats."`
 	ElectionTimeout     uint32   `default:"1000" help:"Milliseconds of silence before a follower stands for election. Unless this is set, a leader that has been punctual is replaced sooner."`
 
-	UnprovenWait time.Duration `placeholder:"TIME" help:"How long a bare majority waits for another voter after a reboot. If it goes on and a volume was reverted, writes can be lost (default: until 'swapline resume')."`
+	UnprovenWait time.Duration `placeholder:"TIME" help:"How long to wait for absent voters. Going on can lose writes."`
 
 	// Spare is off because it gives the machine a vote that nobody has chosen just then. It ends the wait for
 	// an operator after a voter is lost. Turn it on for a read replica that is as strong as a voter.

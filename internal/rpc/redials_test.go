@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/net/http2"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // dialOffering makes a handshake. The suite stands for the client's library.
@@ -46,6 +48,20 @@ func TestADismissedServerHangsUpOnACrowdAtTheHello(t *testing.T) {
 	if _, err := f.dialOffering(other, http2.NextProtoTLS); err != nil {
 		t.Errorf("a client with another library: %v", err)
 	}
+}
+
+func TestADismissedServerTakesACallFromAClientThatLooksLikeItsCrowd(t *testing.T) {
+	f := start(t, setup{tls: mutualTLS()})
+	f.Dismiss(t.Context(), 0, func(*Stream) {})
+	const suite = tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256
+	_, _ = io.Copy(io.Discard, must(f.dialOffering(suite, http2.NextProtoTLS))) // until it is hung up on
+	f.redials.useUpHandshakes()
+
+	conn, err := f.dialOffering(suite, http2.NextProtoTLS)
+	if err == nil {
+		newRawClient(t, conn, conn).call(unaryPath, asking(0))
+	}
+	knownbug.Fails(t, err)
 }
 
 func TestAKindOfClientThatHasOnceSentACallAlwaysGetsItsHandshake(t *testing.T) {

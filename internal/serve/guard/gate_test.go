@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -182,6 +184,25 @@ func TestATorrentIsRefusedAndLeavesRoom(t *testing.T) {
 			t.Errorf("after the longest wait, the torrent has %+v", noisy)
 		}
 	})
+}
+
+// A write may then wait 3 s more for the leader's window, and clients mostly allow 5 s in all.
+func TestAWriteThatWaitsAtTheGateIsRefusedInTime(t *testing.T) {
+	var fault error
+	synctest.Test(t, func(t *testing.T) {
+		g, tickets := &New(Options{Partial: true}).gate, make([]Ticket, 30_000)
+		var noisy, modest countedWaiter
+		for i := range tickets {
+			g.enter(&tickets[i], "noisy", state.Credential{}, 100, &noisy)
+		}
+		g.enter(new(Ticket), "modest", state.Credential{}, 100, &modest)
+		time.Sleep(4 * time.Second)
+		g.leave(&tickets[0])
+		if undecided := len(tickets) - noisy.passed - noisy.refused; undecided > 0 {
+			fault = fmt.Errorf("%d writes are still waiting after 4 s", undecided)
+		}
+	})
+	knownbug.Fails(t, fault)
 }
 
 // A replica that has taken the cluster for slow probes for longer than the others, which are flooded again by its end.
