@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -28,7 +30,7 @@ var (
 	actionNames = map[revert.Action]string{revert.Restore: "restore", revert.Recreate: "recreate", revert.Delete: "delete"}
 	skipReasons = map[revert.Skip]string{
 		revert.ChangedMeanwhile: "it changed meanwhile", revert.LeaseEnded: "its lease has ended", revert.TooLarge: "it is over --max-request-bytes",
-		revert.OverQuota: "its prefix is at its quota",
+		revert.OverQuota: "its prefix is at its quota", revert.Untraceable: "a compaction hides whether it was deleted again",
 	}
 )
 
@@ -112,7 +114,32 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 	case plan.Seen < plan.To || plan.Seen > plan.Present:
 		return fmt.Errorf("--seen must be from %d to %d", plan.To, plan.Present)
 	}
-	return forOperator(runRevert(ctx, conn, plan))
+	if plan.Write {
+		plan.Saved, err = savePlan(ctx, conn, plan)
+		if err != nil {
+			return forOperator(err)
+		}
+	}
+	err = runRevert(ctx, conn, plan)
+	if plan.Saved != "" && (err == nil || errors.Is(err, revert.ErrCompacted)) { // a second run could do no more
+		err = errors.Join(err, os.Remove(plan.Saved))
+	}
+	return forOperator(err)
+}
+
+// savePlan returns no path on a machine that has no room for the file, where the revert must still work.
+func savePlan(ctx context.Context, conn grpc.ClientConnInterface, plan revert.Plan) (path string, _ error) {
+	cache, err := os.UserCacheDir()
+	if err == nil {
+		stop := showProgress(ctx, func() string { return "saving the old values" })
+		path, err = plan.Save(ctx, conn, filepath.Join(cache, "swapline"))
+		stop()
+		if !errors.Is(err, revert.ErrCannotSave) {
+			return path, err
+		}
+	}
+	fmt.Fprintf(os.Stderr, "If this stops, it can be finished only until revision %d is compacted: %v.\n", plan.To, err)
+	return "", nil
 }
 
 // runRevert prints a line for each key, and then what to do next.
@@ -134,10 +161,13 @@ func runRevert(ctx context.Context, conn grpc.ClientConnInterface, plan revert.P
 	switch done, again := settled.Load()-skipped, fmt.Sprintf("--to %d --seen %d --yes", plan.To, plan.Seen); {
 	case errors.Is(err, revert.ErrCompacted): // a second run would fail too
 		if plan.Write && done > 0 {
-			fmt.Printf("Stopped part-way. To undo this, revert --to %d.\n", plan.Present)
+			fmt.Printf("Not all could be put back. To undo this, revert --to %d.\n", plan.Present)
 		}
 	case err != nil && plan.Write:
 		fmt.Printf("Stopped, perhaps part-way. To finish, run it again with %s.\n", again)
+		if plan.Saved != "" {
+			fmt.Printf("Do that as this user on this machine, where %s has the old values until then.\n", plan.Saved)
+		}
 	case err != nil:
 	case done+skipped == 0:
 		fmt.Printf("Nothing differs between revisions %d and %d.\n", plan.To, plan.Seen)

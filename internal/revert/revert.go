@@ -32,6 +32,7 @@ type Plan struct {
 	Seen    int64  // the revision that it is compared with
 	Present int64  // the store's revision
 	Write   bool   // or else only report
+	Saved   string // what [Plan.Save] has returned, or empty to read the history as it runs
 }
 
 // An Action is what one key needs.
@@ -54,6 +55,7 @@ const (
 	LeaseEnded
 	TooLarge // for the server's present limit on a request
 	OverQuota
+	Untraceable // it is absent, and a compaction may hide that somebody created and deleted it meanwhile
 )
 
 // A Change is one key that differs between the two revisions. Old or Seen is nil if it did not exist then.
@@ -97,6 +99,7 @@ type batch struct {
 
 // Run reports each change in key order, once it has been undone or skipped. After an
 // error, keys beyond the last one reported may have been put back too.
+// If some were [Untraceable], it does all the rest, and then fails with [ErrCompacted].
 func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report func(Change) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	w, started := newWriter(conn, p), make(chan batch, batchesInFlight)
@@ -113,7 +116,7 @@ func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report fun
 	group.Go(func() error {
 		defer close(started)
 		var b batch
-		err := p.compare(ctx, conn, func(c Change) error {
+		err := p.changes(ctx, conn, func(c Change) error {
 			size := 3*len(c.Key()) + len(c.Old.GetValue())
 			if len(b.changes) == batchKeys || len(b.changes) > 0 && b.bytes+size > batchBytes {
 				if err := start(b); err != nil {
@@ -129,12 +132,14 @@ func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report fun
 		}
 		return start(b)
 	})
+	var untraceable bool
 	group.Go(func() error {
 		for b := range started {
 			if err := <-b.done; err != nil {
 				return err
 			}
 			for _, c := range b.changes {
+				untraceable = untraceable || c.Skip == Untraceable
 				if err := report(c); err != nil {
 					return err
 				}
@@ -142,7 +147,17 @@ func (p Plan) Run(ctx context.Context, conn grpc.ClientConnInterface, report fun
 		}
 		return nil
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil || !untraceable {
+		return err
+	}
+	return compacted(p.Seen)
+}
+
+func (p Plan) changes(ctx context.Context, conn grpc.ClientConnInterface, visit func(Change) error) error {
+	if p.Saved != "" {
+		return readSaved(p.Saved, visit)
+	}
+	return p.compare(ctx, conn, visit)
 }
 
 // compare walks the two revisions side by side.

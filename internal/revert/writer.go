@@ -90,9 +90,9 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 	noLease := errors.Is(err, rpctypes.ErrGRPCLeaseNotFound)
 	tooLarge := errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) || errors.Is(err, rpctypes.ErrGRPCTooManyOps) ||
 		status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "larger than")
-	overQuota := exceeds(err, "quota")
+	overQuota, noHistory := exceeds(err, "quota"), errors.Is(err, rpctypes.ErrGRPCCompacted)
 	switch half := len(changes) / 2; {
-	case (noLease || tooLarge || overQuota) && half > 0:
+	case (noLease || tooLarge || overQuota || noHistory) && half > 0:
 		if err := w.undo(ctx, changes[:half]); err != nil {
 			return err
 		}
@@ -104,8 +104,10 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 		changes[0].Skip = OverQuota
 	case tooLarge:
 		changes[0].Skip = TooLarge
-	case errors.Is(err, rpctypes.ErrGRPCCompacted):
-		return compacted(w.plan.Seen)
+	case noHistory && changes[0].Seen == nil:
+		return w.explain(ctx, changes[0], Untraceable)
+	case noHistory: // so it has been deleted since
+		return w.explain(ctx, changes[0], ChangedMeanwhile)
 	case err != nil:
 		return err
 	default:
@@ -168,23 +170,23 @@ func (w *writer) review(ctx context.Context, changes []*Change, reply *pb.TxnRes
 		if outcome.GetSucceeded() {
 			continue
 		}
-		if err := w.explain(ctx, c); err != nil {
+		if err := w.explain(ctx, c, ChangedMeanwhile); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// explain looks at a key that has changed.
+// explain looks at a key that has changed, or may have.
 // It may be as wanted already, after a try whose reply was lost or an earlier run of the same plan.
-func (w *writer) explain(ctx context.Context, c *Change) error {
+func (w *writer) explain(ctx context.Context, c *Change, otherwise Skip) error {
 	reply, err := call(ctx, w.kv.Range, &pb.RangeRequest{Key: c.Key()})
 	var now *mvccpb.KeyValue
 	if len(reply.GetKvs()) > 0 {
 		now = reply.Kvs[0]
 	}
 	if !same(c.Old, now) {
-		c.Skip = ChangedMeanwhile
+		c.Skip = otherwise
 	}
 	return err
 }

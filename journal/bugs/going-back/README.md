@@ -36,3 +36,4 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [lag-covered-what-no-restore-could-read](lag-covered-what-no-restore-could-read.md) | The shipping lag covered files under an old key, or not stored at all | fixed |
 | [gap-in-a-migrations-archive](gap-in-a-migrations-archive.md) | An archive hid the revisions that a migration had skipped | fixed |
 | [damaged-header-of-a-base](damaged-header-of-a-base.md) | One wrong bit in a shipped base's header ended a restore | fixed |
+| [stopped-revert-and-a-compaction](stopped-revert-and-a-compaction.md) | A stopped revert could not be finished after a compaction | fixed |
