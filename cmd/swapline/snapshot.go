@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/config"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/state"
@@ -95,6 +96,10 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 	opts := backup.Options{
 		SkipHashCheck: c.SkipHashCheck, AllowMissingWrites: c.AllowMissingWrites, EtcdIsGone: c.EtcdIsGone, Founders: founders, Store: c.StoreID,
 		BumpRevision: c.BumpRevision, AheadOfClock: c.AheadOfClock, KeepRevision: c.KeepRevision, LastStateOf: c.LastStateOf, HoldLeases: c.HoldLeases,
+	}
+	opts.NoteRise = func(version compat.Version) {
+		fmt.Fprintf(os.Stderr, "The data has cluster version %d and no hold, so voters of this build start at version %d. "+
+			"To keep the way back open, restore and start with the earlier release.\n", version, compat.Newest)
 	}
 	if c.isArchive() || c.Until != nil {
 		return c.restoreArchive(ctx, dataDir, opts)

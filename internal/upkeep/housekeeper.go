@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"context"
+	"sync"
 
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -13,6 +14,8 @@ type Chore func(context.Context) error
 type Housekeeper struct {
 	Replica Replica
 	Chores  []Chore
+	// Times has a goroutine of its own, since a chore may wait for seconds.
+	Times *Timekeeper
 	// Audit is the only chore during a hash mismatch, and Upgrade the only one while the replica is Outdated.
 	Audit              *Audit
 	Upgrade            *Upgrade
@@ -25,6 +28,9 @@ type Housekeeper struct {
 
 // Run does the chores until ctx ends.
 func (h *Housekeeper) Run(ctx context.Context) {
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { h.noteTimes(ctx) })
 	for pause := catchUpPause; wait.Beat(ctx, pause); {
 		chores := h.Chores
 		if h.Replica.Store.Forked() {
@@ -43,6 +49,14 @@ func (h *Housekeeper) Run(ctx context.Context) {
 			if err := chore(ctx); err != nil && ctx.Err() == nil {
 				h.Replica.Logger.Warn("background work failed, and will be tried again", "error", err)
 			}
+		}
+	}
+}
+
+func (h *Housekeeper) noteTimes(ctx context.Context) {
+	for wait.Beat(ctx, noteInterval) {
+		if s := h.Replica.Store; !s.Forked() && !s.Disputed() && h.CaughtUp() && !h.Outdated() {
+			h.Times.Note(ctx)
 		}
 	}
 }

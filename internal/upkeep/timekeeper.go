@@ -18,14 +18,14 @@ type Timekeeper struct {
 	AskOthers func(ctx context.Context, take func(at time.Time, reply []byte))
 
 	timeline Timeline
-	// inherited is set once it has asked for the points from before its start. Only Tend uses it.
+	// inherited is set once it has asked for the points from before its start. Only Note uses it.
 	inherited bool
 }
 
-// Tend notes the revision, unless this replica may be behind.
-func (k *Timekeeper) Tend(ctx context.Context) error {
+// Note notes the revision, unless this replica may be behind.
+func (k *Timekeeper) Note(ctx context.Context) {
 	if !k.InTouch() || k.Store.Receiver.Progress().Active || !k.KeepsUp(ctx) {
-		return nil
+		return
 	}
 	view := k.Store.Backend.Pin()
 	mark := view.Mark() // before the clock is read, so that nothing in it is later than the time
@@ -35,7 +35,6 @@ func (k *Timekeeper) Tend(ctx context.Context) error {
 		k.inherited = true
 		k.AskOthers(ctx, k.timeline.Merge)
 	}
-	return nil
 }
 
 // Serve gives a peer this member's timeline.

@@ -129,7 +129,7 @@ func (t *Timeline) At(when time.Time) (seen time.Time, revision int64, _ error) 
 	if next < len(t.points) && t.points[next].revision == before.revision {
 		return when, before.revision, nil
 	}
-	if when.Sub(seen) > usualGap+time.Since(when)/thinning {
+	if when.Sub(seen) > mostRounding+time.Since(when)/thinning {
 		return seen, 0, status.Errorf(codes.FailedPrecondition,
 			"swapline: no member noted the revision at that time; the last before it was %d, at %s", before.revision, text(before))
 	}

@@ -45,3 +45,16 @@ func TestAStepOfOneMembersClockMovesNoRevisionInTime(t *testing.T) {
 		}
 	}
 }
+
+// The writes of the last moments before an outage have no note until it has ended.
+func TestATimeInAnOutageIsRefusedUnlessNothingWasWrittenAroundIt(t *testing.T) {
+	for after, refused := range map[int64]bool{5: false, 9: true} {
+		var timeline Timeline
+		began := time.Now().Add(-4 * time.Second)
+		timeline.Note(began, 5, 0)
+		timeline.Note(began.Add(4*time.Second), after, 0)
+		if _, got, err := timeline.At(began.Add(1500 * time.Millisecond)); refused != (err != nil) {
+			t.Errorf("between revisions 5 and %d, got %d and %v", after, got, err)
+		}
+	}
+}

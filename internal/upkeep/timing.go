@@ -56,8 +56,9 @@ const (
 
 // For timeline.go.
 const (
-	// usualGap is the most time between two points of a replica that has been running.
-	usualGap = 5 * time.Second
+	// A time is rounded down by up to mostRounding. Notes are noteInterval apart, so a late one refuses no time.
+	mostRounding = time.Second
+	noteInterval = mostRounding / 4
 )
 
 // For turns.go.

@@ -61,6 +61,7 @@ type Options struct {
 // An Archiver keeps an archive up to date with one replica.
 type Archiver struct {
 	Options
+	disk disk
 	// tried is closed once the first try to open the directory, which may hang, has set lock and owner.
 	tried chan struct{}
 	lock  io.Closer
@@ -90,7 +91,7 @@ type Archiver struct {
 // Open fails only for a directory that can never do. Run keeps trying one whose disk fails. The caller must Close the result.
 func Open(o Options) (*Archiver, error) {
 	a := &Archiver{Options: o, restarted: wait.NewSignal(), tried: make(chan struct{})}
-	a.opened = time.Now().Add(-time.Second)
+	a.opened, a.disk.abandoned = time.Now().Add(-time.Second), make(chan struct{})
 	if a.Wall == nil {
 		a.Wall = time.Now
 	}
@@ -109,10 +110,14 @@ func Open(o Options) (*Archiver, error) {
 // tryDir does not wait for a disk that hangs.
 func (a *Archiver) tryDir() error {
 	var err error
-	go func() {
+	last, held := closing.Load(a.Dir)
+	a.disk.calls.Go(func() {
 		defer close(a.tried)
+		if held {
+			<-last.(chan struct{})
+		}
 		err = a.openDir()
-	}()
+	})
 	select {
 	case <-a.tried:
 		return err
@@ -198,7 +203,10 @@ func (a *Archiver) Run(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
-	if !a.keepTrying(ctx, a.openDir) {
+	finished := make(chan struct{})
+	defer close(finished)
+	go a.disk.abandonAfter(ctx, finished)
+	if !a.keepTrying(ctx, func() error { return a.disk.do(a.openDir) }) {
 		return
 	}
 	var bases sync.WaitGroup
@@ -207,15 +215,28 @@ func (a *Archiver) Run(ctx context.Context) {
 	bases.Wait()
 }
 
-// Close unlocks the directory.
+// Close unlocks the directory, as soon as its disk answers.
 func (a *Archiver) Close() error {
+	var err error
+	unlocked := make(chan struct{})
+	closing.Store(a.Dir, unlocked)
+	go func() {
+		a.disk.calls.Wait()
+		err = a.unlock()
+		closing.CompareAndDelete(a.Dir, unlocked)
+		close(unlocked)
+	}()
 	select {
-	case <-a.tried:
-		return a.unlock()
-	default:
-		go func() { <-a.tried; _ = a.unlock() }() // nobody is left to tell
-		return nil
+	case <-unlocked:
+		return err
+	case <-a.disk.abandoned:
+	case <-time.After(closePatience):
 	}
+	return nil
+}
+
+func (a *Archiver) list() (catalog, error) {
+	return fromDisk(&a.disk, func() (catalog, error) { return list(a.Dir) })
 }
 
 func (a *Archiver) unlock() error {

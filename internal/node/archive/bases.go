@@ -59,7 +59,7 @@ func (k *baseKeeper) run(ctx context.Context) {
 // review goes by what is in the directory, so it also mends an archive from which a file was taken.
 func (k *baseKeeper) review(ctx context.Context) error {
 	restarts := k.restarts.Load()
-	files, err := list(k.Dir)
+	files, err := k.list()
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (k *baseKeeper) review(ctx context.Context) error {
 	if !whole {
 		k.strand()
 	}
-	if !whole || k.doubted.Load() || k.stale(newest) {
+	if !whole || k.doubted.Load() || k.stale(newest) && k.current(ctx) {
 		if err := k.writeBase(ctx, era); err != nil {
 			return errors.Join(pruned, err)
 		}
@@ -92,7 +92,8 @@ func (k *baseKeeper) stale(newest chain) bool {
 	if !k.counted {
 		k.counted = true
 		for _, f := range newest[1:] {
-			size, _ := sizeOf(filepath.Join(k.Dir, f.name())) // only a hint
+			path := filepath.Join(k.Dir, f.name())
+			size, _ := fromDisk(&k.disk, func() (int64, error) { return sizeOf(path) }) // only a hint
 			k.recordedBytes.Add(size)
 		}
 	}
@@ -102,6 +103,13 @@ func (k *baseKeeper) stale(newest chain) bool {
 		age = k.now().Sub(newest[0].end.Time).Abs()
 	}
 	return k.recordedBytes.Load() >= max(inUse, leastChangesBytes) || age >= k.Retention/basesPerRetention
+}
+
+// current reports whether the replica has every write from before the call. One that is cut off would date an old
+// state as new, and so hide the start of a gap.
+func (k *baseKeeper) current(ctx context.Context) bool {
+	committed, err := k.Committed()
+	return err == nil && k.Store.Applier.Await(ctx, committed) == nil
 }
 
 func (k *baseKeeper) writeBase(ctx context.Context, era uint64) error {
@@ -126,7 +134,11 @@ func (k *baseKeeper) writeBase(ctx context.Context, era uint64) error {
 		return err
 	}
 	defer d.discard()
-	if need, free := backup.Size(checkpoint)+spareBytes, vfs.Free(k.Dir); free < need {
+	free, err := fromDisk(&k.disk, func() (int64, error) { return vfs.Free(k.Dir), nil })
+	if err != nil {
+		return err
+	}
+	if need := backup.Size(checkpoint) + spareBytes; free < need {
 		return fmt.Errorf("a base needs %d bytes, and %d are free", need, free)
 	}
 	if err := backup.Write(untilDone{ctx, d}, checkpoint); err != nil {
@@ -183,7 +195,7 @@ func (k *baseKeeper) prune(files catalog) error {
 	live, _ := files.last(func(f file) bool { return f.owner == k.owner })
 	live.owner = k.owner
 	for _, f := range k.ages.expired(files, horizon{k.Retention, k.now(), live}, func(file) bool { return true }) {
-		if err := removeRegular(filepath.Join(k.Dir, f.name())); err != nil {
+		if err := k.disk.do(func() error { return removeRegular(filepath.Join(k.Dir, f.name())) }); err != nil {
 			return err
 		}
 	}

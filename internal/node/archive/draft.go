@@ -23,17 +23,20 @@ var stepsOf = map[kind]steps{
 // A draft is a file that is being written. It ends with finish or discard.
 type draft struct {
 	steps
+	disk       *disk
 	file       *vfs.File
 	size, sent int64
 }
 
 func (a *Archiver) newDraft(k kind) (*draft, error) {
 	path := filepath.Join(a.Dir, fmt.Sprintf(".%016x.%s.partial", a.owner, k))
-	if err := removeRegular(path); err != nil { // left by a crash
-		return nil, err
-	}
-	f, err := vfs.Create(stepsOf[k].create, path)
-	return &draft{steps: stepsOf[k], file: f}, err
+	f, err := fromDisk(&a.disk, func() (*vfs.File, error) {
+		if err := removeRegular(path); err != nil { // left by a crash
+			return nil, err
+		}
+		return vfs.Create(stepsOf[k].create, path)
+	})
+	return &draft{steps: stepsOf[k], disk: &a.disk, file: f}, err
 }
 
 // removeRegular leaves anything but a regular file alone.
@@ -49,35 +52,39 @@ func removeRegular(path string) error {
 }
 
 func (d *draft) Write(p []byte) (int, error) {
-	if err := d.file.WriteAt(d.write, p, d.size); err != nil {
+	at := d.size
+	if err := d.disk.do(func() error { return d.file.WriteAt(d.write, p, at) }); err != nil {
 		return 0, err
 	}
 	if d.size += int64(len(p)); d.size-d.sent < writeBackBytes {
 		return len(p), nil
 	}
-	from := d.sent
-	d.sent = d.size
-	err := d.file.StartWriteBack(from, d.size-from)
-	if before := max(from-2*writeBackBytes, 0); err == nil && from > 0 {
-		err = d.file.AwaitWriteBack(before, from-before)
-	}
-	return len(p), err
+	from, to := d.sent, d.size
+	d.sent = to
+	return len(p), d.disk.do(func() error {
+		err := d.file.StartWriteBack(from, to-from)
+		if before := max(from-2*writeBackBytes, 0); err == nil && from > 0 {
+			err = d.file.AwaitWriteBack(before, from-before)
+		}
+		return err
+	})
 }
 
 // finish gives the file its name, durably.
 func (d *draft) finish(f file) error {
-	dir := filepath.Dir(d.file.Name())
-	if err := d.file.Sync(d.sync); err != nil {
-		return err
-	}
-	if err := vfs.Rename(d.rename, d.file.Name(), filepath.Join(dir, f.name())); err != nil {
-		return err
-	}
-	return vfs.SyncDir(d.syncDir, dir)
+	return d.disk.do(func() error {
+		dir := filepath.Dir(d.file.Name())
+		if err := d.file.Sync(d.sync); err != nil {
+			return err
+		}
+		if err := vfs.Rename(d.rename, d.file.Name(), filepath.Join(dir, f.name())); err != nil {
+			return err
+		}
+		return vfs.SyncDir(d.syncDir, dir)
+	})
 }
 
-// discard closes the file, and deletes it unless it was finished.
+// discard closes the file, and deletes it unless it was finished. If that fails, the next draft deletes it.
 func (d *draft) discard() {
-	_ = d.file.Close()
-	_ = removeRegular(d.file.Name()) // or else the next draft does
+	_ = d.disk.do(func() error { return errors.Join(d.file.Close(), removeRegular(d.file.Name())) })
 }

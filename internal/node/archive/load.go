@@ -9,6 +9,7 @@ import (
 	"iter"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/node/apply"
@@ -102,11 +103,48 @@ func (r *reading) load(ctx context.Context, files []file) iter.Seq[loaded] {
 			}
 			first := <-coming[0]
 			coming = coming[1:]
+			if first.fault == nil {
+				r.dateTail(ctx, first)
+			}
 			if ctx.Err() != nil || !yield(first) {
 				return
 			}
 		}
 	}
+}
+
+// dateTail gives a time to the entries that no point follows in their file. A backlog fills several files before its
+// one point, and their names have the time from before it, so these entries were seen only by that point.
+func (r *reading) dateTail(ctx context.Context, f loaded) {
+	tail := &f.stretches[len(f.stretches)-1]
+	if len(tail.entries) == 0 {
+		return
+	}
+	if known := r.nextPoint; !known.sameEra(f.file) || f.after < known.after || known.end.Index < f.end.Index {
+		r.nextPoint = f.file
+		r.nextPoint.end = r.pointAfter(ctx, f.file)
+	}
+	tail.point.Time = r.nextPoint.end.Time
+}
+
+// pointAfter returns the first point in the files that follow one.
+// Without any, the start of the next era is surely late enough, or else the present.
+func (r *reading) pointAfter(ctx context.Context, f file) Point {
+	links := r.intact().chainFrom(f, never)
+	for _, next := range links[1:] {
+		content, err := r.changes(ctx, next)
+		if err != nil {
+			continue // a later point is as true
+		}
+		if i := slices.IndexFunc(content.stretches, func(s stretch) bool { return s.noted }); i >= 0 {
+			return content.stretches[i].point
+		}
+	}
+	late := time.Now().UTC()
+	if i := slices.IndexFunc(r.files, func(next file) bool { return ledTo(links.last(), next) }); i >= 0 {
+		late = later(r.files[i].end.Time, links.last().end.Time)
+	}
+	return Point{Time: late, Index: links.last().end.Index}
 }
 
 // follows reports whether the file is of the same history as a state that has reached its start.

@@ -139,7 +139,9 @@ type reading struct {
 	faults map[file]error
 	// outlines has one for each intact file of changes.
 	outlines map[file]outline
-	head     head
+	// nextPoint has the era and the entries that were last found to lead to a point, which is its end.
+	nextPoint file
+	head      head
 	// headless says why there is no head, if there is none.
 	headless error
 	progress *Progress

@@ -78,7 +78,7 @@ func (r *recorder) record(ctx context.Context) error {
 }
 
 func (r *recorder) resume() error {
-	files, err := list(r.Dir)
+	files, err := r.list()
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (r *recorder) resume() error {
 	if !ok || last.cluster != r.Store.Identity().Cluster {
 		return r.beginEra()
 	}
-	content, err := readChanges(r.Dir, last)
+	content, err := fromDisk(&r.disk, func() (*changes, error) { return readChanges(r.Dir, last) })
 	if err == nil {
 		r.startAfter(last, content.historyAt(last.end.Index))
 	}
@@ -183,7 +183,8 @@ func (r *recorder) recordFile(ctx context.Context) error {
 // announce has the head name the last closed file, and then lets the lag count that.
 func (r *recorder) announce() error {
 	if r.head.newest != r.announced {
-		if err := r.head.write(r.Dir); err != nil {
+		head := r.head
+		if err := r.disk.do(func() error { return head.write(r.Dir) }); err != nil {
 			return err
 		}
 	}

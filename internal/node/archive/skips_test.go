@@ -60,7 +60,8 @@ func TestRevisionsThatAMigrationSkippedAreAGapToEveryReader(t *testing.T) {
 	status, err := Inspect(t.Context(), dir, new(Progress))
 	must(t, err)
 	none := func(Point) bool { return false }
-	walk := Walk{Source: dir, Scratch: t.TempDir(), Early: none, Late: none, Progress: new(Progress), Follow: replayOnly}
+	walk := Walk{Source: dir, Scratch: t.TempDir(), Early: none, Late: none, Progress: new(Progress)}
+	walk.Follow = replayWith(func([]apply.Entry, time.Time) {})
 	walked, err := walk.Run(t.Context())
 	must(t, err)
 	for reader, spans := range map[string][]Span{"status": status.Spans, "history": walked.Legs} {
@@ -83,15 +84,19 @@ func TestRevisionsThatAMigrationSkippedAreAGapToEveryReader(t *testing.T) {
 	}
 }
 
-func replayOnly(ctx context.Context, leg *Leg) error {
-	applier := apply.New(leg.Backend, func(backend.Reader) error { return nil })
-	ctx, stop := context.WithCancel(ctx)
-	stopped := make(chan error)
-	go func() { stopped <- applier.Run(ctx, apply.Unobserved{}) }()
-	err := leg.Replay(ctx, func(entries []apply.Entry, _ time.Time) error {
-		applyAll(applier, entries...)
-		return nil
-	})
-	stop()
-	return errors.Join(err, <-stopped)
+// replayWith returns a [Walk.Follow] that shows each run of entries to see.
+func replayWith(see func([]apply.Entry, time.Time)) func(context.Context, *Leg) error {
+	return func(ctx context.Context, leg *Leg) error {
+		applier := apply.New(leg.Backend, func(backend.Reader) error { return nil })
+		ctx, stop := context.WithCancel(ctx)
+		stopped := make(chan error)
+		go func() { stopped <- applier.Run(ctx, apply.Unobserved{}) }()
+		err := leg.Replay(ctx, func(entries []apply.Entry, seen time.Time) error {
+			see(entries, seen)
+			applyAll(applier, entries...)
+			return nil
+		})
+		stop()
+		return errors.Join(err, <-stopped)
+	}
 }

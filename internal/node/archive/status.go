@@ -27,8 +27,6 @@ func (c catalog) runs() (runs []chain) {
 	for _, base := range c.bases() {
 		if n, begun := latest[base.eraID()]; !begun || runs[n].end().Index < base.end.Index {
 			latest[base.eraID()], runs = len(runs), append(runs, c.chainFrom(base, never))
-		} else if end := runs[n].end(); end.Index == base.end.Index && base.end.Time.After(end.Time) {
-			runs[n] = append(runs[n], base) // which shows that the store stood still until then
 		}
 	}
 	return runs

@@ -8,6 +8,12 @@ const (
 	openPatience = 5 * time.Second
 )
 
+// For disk.go.
+const (
+	// closePatience is how long a replica that closes waits for the last file of changes.
+	closePatience = 3 * time.Second
+)
+
 // For bases.go.
 const (
 	// The directory is looked through every reviewInterval, and sooner after a failure.

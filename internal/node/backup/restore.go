@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -48,6 +49,8 @@ type Options struct {
 	LastStateOf string
 	// NoteLimits, if set, is told how many quotas, caps and rate limits an export leaves behind.
 	NoteLimits func(count int)
+	// NoteRise, if set, is told the cluster version of a state that is older than this build, and has no hold.
+	NoteRise func(compat.Version)
 	// Advance, if set, applies later changes to the file's state.
 	Advance func(context.Context, *backend.Handle) error
 }
@@ -248,6 +251,9 @@ func (opts Options) finish(ctx context.Context, h *backend.Handle) error {
 	if err := bump(h, opts.BumpRevision); err != nil {
 		return err
 	}
+	if err := opts.noteRise(h); err != nil {
+		return err
+	}
 	if opts.HoldLeases {
 		b := h.BeginLarge(ctx)
 		if err := cmp.Or(state.HoldFromTheStart(b), b.Commit()); err != nil {
@@ -255,6 +261,18 @@ func (opts Options) finish(ctx context.Context, h *backend.Handle) error {
 		}
 	}
 	return h.Flush(ctx)
+}
+
+func (opts Options) noteRise(h *backend.Handle) error {
+	view := h.Pin()
+	defer view.Release()
+	cluster, clusterErr := state.ClusterID(view) // a snapshot of etcd has none
+	version, versionErr := state.ClusterVersion(view)
+	held, heldErr := state.VersionHeld(view)
+	if opts.NoteRise != nil && cluster != 0 && version < compat.Newest && !held {
+		opts.NoteRise(version)
+	}
+	return errors.Join(clusterErr, versionErr, heldErr)
 }
 
 // install takes a backup in as a replica takes a snapshot, verifying every entry.

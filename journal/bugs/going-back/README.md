@@ -37,3 +37,7 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [gap-in-a-migrations-archive](gap-in-a-migrations-archive.md) | An archive hid the revisions that a migration had skipped | fixed |
 | [damaged-header-of-a-base](damaged-header-of-a-base.md) | One wrong bit in a shipped base's header ended a restore | fixed |
 | [stopped-revert-and-a-compaction](stopped-revert-and-a-compaction.md) | A stopped revert could not be finished after a compaction | fixed |
+| [backlog-dated-before-its-writes](backlog-dated-before-its-writes.md) | `history` dated a backlog before its writes were made | fixed |
+| [cut-off-archivers-base](cut-off-archivers-base.md) | An archiver that was cut off dated an old base as new | fixed |
+| [revert-to-a-time-in-an-outage](revert-to-a-time-in-an-outage.md) | `revert` to a time in an outage undid earlier writes | fixed |
+| [backup-from-before-the-hold](backup-from-before-the-hold.md) | The upgrade's own backup restored without the hold | fixed |

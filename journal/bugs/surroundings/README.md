@@ -40,3 +40,4 @@
 | [roll-never-mends-crashing-voters](roll-never-mends-crashing-voters.md) | `chart/roll` waited for ever if two or more voters crashed on a bad value | fixed |
 | [lost-pods-raise-no-alert](lost-pods-raise-no-alert.md) | On Kubernetes, lost voters raised no alert | fixed |
 | [tilde-in-a-path-is-plain-text](tilde-in-a-path-is-plain-text.md) | `data-dir: ~/x` passed the check, and named a folder called ~ | fixed |
+| [hung-archive-disk-at-a-restore](hung-archive-disk-at-a-restore.md) | A hung archive disk kept its replica from following a restore | fixed |
