@@ -37,7 +37,7 @@ func (p *pool) dialFirst(candidates []candidate, insist bool) (*link, error) {
 	race := dialRace{pool: p, results: make(chan dialResult), waiting: candidates}
 	var best *link
 	failures := map[string]error{}
-	stagger := rules.DialStagger
+	stagger, began := rules.DialStagger, time.Now()
 	for race.start(ctx, false); race.running > 0; {
 		select {
 		case r := <-race.results:
@@ -46,16 +46,21 @@ func (p *pool) dialFirst(candidates []candidate, insist bool) (*link, error) {
 			if best != nil && best.serving {
 				return best, nil
 			}
+			if errors.Is(r.err, errCongested) && best == nil {
+				return nil, r.err
+			}
 			if r.err != nil {
 				race.refused = append(race.refused, r.candidate)
 				failures[r.target()] = r.err
 			}
-			if !p.state().connected || len(race.refused) < rules.MostRefusals || race.running > 0 {
+			quick := time.Since(began) < rules.DialStagger
+			mayGoOn := len(race.refused) < rules.MostRefusals || race.running > 0
+			if !p.state().connected || mayGoOn && (quick || !insist || p.waiting.Load() > 0) {
 				race.start(ctx, false)
 			}
 		case <-ctx.Done():
 			return nil, ErrClosed // which has closed every link
-		case <-time.After(stagger):
+		case <-time.After(stagger + 4*p.lag.get()):
 			if len(race.waiting) == 0 && best != nil {
 				return best, nil
 			}
@@ -126,11 +131,15 @@ func (p *pool) noteDial(e *endpoint, l *link, err error) {
 func (r *dialRace) dial(ctx context.Context, c candidate) {
 	began := time.Now()
 	l, err := r.pool.dial(ctx, c.endpoint)
-	if err != nil {
-		err = fmt.Errorf("%s: %s", c.target(), messageOf(err))
-	}
-	if l != nil || ctx.Err() == nil || time.Since(began) >= rules.DialStagger { // or else it has only lost the race
+	lostRace := l == nil && ctx.Err() != nil && time.Since(began) < rules.DialStagger+r.pool.lag.get()
+	if !lostRace && !errors.Is(err, errCongested) { // neither says anything of the endpoint
+		if err != nil {
+			err = fmt.Errorf("%s: %s", c.target(), messageOf(err))
+		}
 		r.pool.noteDial(c.endpoint, l, err)
+		if took := time.Since(began); l == nil && took >= rules.DialStagger { // an answer would have taken longer still
+			r.pool.lag.notePing(c.endpoint, took)
+		}
 	}
 	select {
 	case r.results <- dialResult{c, l, err}:

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/clientwire"
@@ -55,6 +56,8 @@ type endpoint struct {
 	answered bool
 	// replica is set once some replica has described it.
 	replica *clientwire.Replica
+	// quickestDial needs no lock.
+	quickestDial atomic.Int64
 }
 
 func newEndpoint(at place, given bool) *endpoint {

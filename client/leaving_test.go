@@ -4,7 +4,10 @@ package client_test
 
 import (
 	"context"
+	"net"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -259,4 +262,68 @@ func TestADarkReplicaIsLeftWithinASecondOnceACongestionIsOver(t *testing.T) {
 			t.Errorf("it took %v", took)
 		}
 	})
+}
+
+// A handshake has as many bytes as a minute of a quiet client's calls.
+func TestACongestedNetworkGetsNoHandshake(t *testing.T) {
+	onStage(t, func(t *testing.T, s *stage, _ *client.Client) {
+		var handshakes atomic.Int32
+		s.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if s.congested.Load() {
+				time.Sleep(time.Second)
+			}
+			conn, err := s.dial(ctx, network, address)
+			return countedConn{conn, sync.OnceFunc(func() { handshakes.Add(1) })}, err
+		}
+		c := s.connect(t)
+		s.congested.Store(true)
+		for range 60 {
+			timeRead(t, c, new(pb.RangeRequest))
+			time.Sleep(time.Second)
+		}
+		if handshakes.Load() > 1 {
+			t.Errorf("it began %d handshakes beside its first", handshakes.Load()-1)
+		}
+		s.used.Load().dark.Store(true)
+		if took := timeRead(t, c, new(pb.RangeRequest)); took > 40*time.Second {
+			t.Errorf("it took %v to leave a dark replica", took)
+		}
+		s.congested.Store(false)
+		time.Sleep(time.Minute)
+	})
+}
+
+type countedConn struct {
+	net.Conn
+	count func()
+}
+
+func (c countedConn) Write(b []byte) (int, error) {
+	c.count()
+	return c.Conn.Write(b)
+}
+
+// At 256 kbit/s, the write keeps its link's probes waiting for 6 s.
+func TestALargeWriteGetsThroughAThinLink(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.answers(pb.KV_Put_FullMethodName, always)
+		p.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := p.dial(ctx, network, address)
+			return thinConn{conn}, err
+		}
+		ctx, cancel := context.WithTimeout(p.Context(), time.Minute)
+		defer cancel()
+		_, err := p.connect().Put(ctx, "k", strings.Repeat("v", 200_000))
+		if err != nil {
+			p.Error(err)
+		}
+		time.Sleep(time.Minute) // for the last bytes
+	})
+}
+
+type thinConn struct{ net.Conn }
+
+func (c thinConn) Write(b []byte) (int, error) {
+	time.Sleep(time.Duration(len(b)) * time.Second / 32_000)
+	return c.Conn.Write(b)
 }

@@ -34,7 +34,8 @@ type link struct {
 	endpoint *endpoint
 	conn     *grpc.ClientConn
 	born     time.Time
-	distance atomic.Int64 // see roundTrip
+	// congested is set if its dial was given up for that.
+	congested atomic.Bool
 	// serving is what its health check said at the dial.
 	serving bool
 	// ofSwapline is set if that check named a cluster, which etcd and proxies do not.
@@ -78,7 +79,7 @@ type link struct {
 
 func (l *link) now() int64 { return int64(time.Since(l.born)) }
 
-func (l *link) roundTrip() time.Duration { return time.Duration(l.distance.Load()) }
+func (l *link) roundTrip() time.Duration { return l.endpoint.distance() }
 
 // slack is what the network may add to an answer.
 func (l *link) slack() time.Duration { return 4*l.roundTrip() + 2*l.pool.lag.get() }
@@ -97,10 +98,13 @@ func (p *pool) dial(ctx context.Context, e *endpoint) (_ *link, err error) {
 		return nil, err
 	}
 	context.AfterFunc(l.open, func() { _ = l.conn.Close() }) // it fails only if it is repeated
-	ctx, cancel := context.WithTimeout(ctx, rules.DialLimit)
+	ctx, cancel := context.WithTimeout(ctx, rules.DialLimit+4*p.lag.get())
 	defer cancel()
 	var headers metadata.MD
 	l.serving, err = l.ping(ctx, grpc.Header(&headers))
+	if l.congested.Load() {
+		err = errCongested
+	}
 	if err == nil && !p.expects(e, headers[clientwire.ClusterHeader]) {
 		err = errOtherCluster
 	}
@@ -135,8 +139,10 @@ func (l *link) newConn() (*grpc.ClientConn, error) {
 		if err != nil {
 			return nil, err
 		}
-		// The kernel answers a dial however busy the replica is. The limit is for a lost packet or a slow look-up.
-		l.distance.Store(min(l.now(), int64(rules.LongestRoundTrip)))
+		if err := l.pool.vetDial(ctx, l.endpoint, time.Since(l.born)); err != nil {
+			l.congested.Store(true)
+			return nil, errors.Join(err, conn.Close())
+		}
 		return listeningConn{conn, l}, nil
 	}
 	return grpc.NewClient("passthrough:///"+host,

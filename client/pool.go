@@ -161,26 +161,46 @@ func (p *pool) state() poolState {
 }
 
 func (p *pool) announce() {
+	if p.current != nil {
+		p.lag.moveTo(p.current.endpoint)
+	}
 	close(p.changed)
 	p.changed = make(chan struct{})
 }
 
-// pauseBeforeRound is the one pace of dials. Rounds that do not help come further and further apart.
-func (p *pool) pauseBeforeRound() time.Duration {
+// awaitRound is the one pace of dials. Rounds that do not help come further and further apart, and on a congested
+// network a client that has a link makes few. It reports false if the round is not wanted any more.
+func (p *pool) awaitRound() (wanted bool) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	since := time.Since(p.lastRound)
-	helped := p.proven.Swap(false) && p.dialError == nil && !p.slowRound
+	last := p.lastRound
 	p.setbacks++
-	if helped || since > 2*rules.LongestRedial {
+	helped := p.proven.Swap(false) && p.dialError == nil && !p.slowRound
+	if helped || time.Since(last) > 2*rules.LongestRedial {
 		p.setbacks = 0
 	}
-	return rules.BackOff(p.setbacks, rules.FirstRedial, rules.LongestRedial) - since
+	pause := rules.BackOff(p.setbacks, rules.FirstRedial, rules.LongestRedial)
+	p.mu.Unlock()
+	wait.Sleep(p.life, pause-time.Since(last))
+	for until := last.Add(rules.Spread(rules.CongestedRedial)); time.Now().Before(until); {
+		if p.lag.get() == 0 || !p.state().connected {
+			break
+		}
+		if !wait.Sleep(p.life, rules.ProbeTick) || p.waiting.Load() == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // dialRound adds a link, or tries every endpoint.
 func (p *pool) dialRound() {
-	wait.Sleep(p.life, p.pauseBeforeRound())
+	if !p.awaitRound() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.dialling = false
+		p.announce()
+		return
+	}
 	p.resolve()
 	p.mu.Lock()
 	candidates := p.candidates()
@@ -191,7 +211,7 @@ func (p *pool) dialRound() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer p.announce()
-	if err != nil && p.dialError == nil && p.life.Err() == nil {
+	if err != nil && p.dialError == nil && p.life.Err() == nil && !errors.Is(err, errCongested) {
 		p.config.Logger.Warn("swapline: no replica can be reached", "error", err)
 	}
 	p.dialling, p.lastRound, p.dialError = false, time.Now(), err

@@ -36,6 +36,8 @@ const (
 	DialLimit = 10 * time.Second
 	// LongestRedial is under the 4 s that leases get after an outage.
 	FirstRedial, LongestRedial = 100 * time.Millisecond, 3 * time.Second
+	// CongestedRedial lies between the rounds of dials of a client that has a link, while all replicas lag.
+	CongestedRedial = 15 * time.Second
 	// LookUpPatience is how long a round of dials waits for the addresses of the given names.
 	LookUpPatience = 200 * time.Millisecond
 	// ShunTime is how long an endpoint that has failed is dialled last.
