@@ -137,7 +137,7 @@ func (c *call) prepare(ctx context.Context, l *link) (_ proto.Message, repeatabl
 		c.copies.addPlain()
 		return c.request, false, nil
 	case c.class == write:
-		anchor, err := l.anchor.get(ctx, l)
+		anchor, err := l.anchor.get(ctx, l, c.options)
 		if err != nil {
 			return nil, false, err
 		}

@@ -33,8 +33,6 @@ func (f fixture) restore(backup string) {
 }
 
 // The lease lives, and no renewal comes in time to tell.
-//
-// Promises: client-10.
 func TestAPutLeavesASuccessorsKeyAlone(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	c := f.client(client.Config{})
@@ -77,7 +75,6 @@ func TestARegistrationNoticesThatItsKeyIsGone(t *testing.T) {
 	}
 }
 
-// Promises: client-12.
 func TestARestartAfterARestoreKeepsTheLease(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	c, dir := f.client(client.Config{}), t.TempDir()

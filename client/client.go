@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math"
 	"net"
 	"time"
 
@@ -77,6 +78,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.Client, err = clientv3.New(clientv3.Config{
 		Endpoints: config.Endpoints, TLS: config.TLS, DialOptions: options, Logger: zap.NewNop(),
+		MaxCallSendMsgSize: math.MaxInt32, // the limit is the replicas'
 	})
 	if err != nil {
 		conn.Close()

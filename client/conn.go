@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -127,7 +128,8 @@ func (c *Conn) discover() {
 }
 
 func (c *Conn) learn() (learnt bool) {
-	welcome, _ := greet(c.pool.life, c, clientwire.Greeting{Discover: true, Zone: c.pool.config.Zone})
+	welcome, err := greet(c.pool.life, c, clientwire.Greeting{Discover: true, Zone: c.pool.config.Zone})
+	c.pool.wantsIntroduction.Store(is(err, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCPermissionDenied))
 	if len(welcome.Replicas) == 0 { // those that it has will do
 		return false
 	}
@@ -136,11 +138,13 @@ func (c *Conn) learn() (learnt bool) {
 }
 
 // greet returns an empty welcome from a release that lacks the call.
-func greet(ctx context.Context, to grpc.ClientConnInterface, g clientwire.Greeting) (clientwire.Welcome, error) {
+func greet(
+	ctx context.Context, to grpc.ClientConnInterface, g clientwire.Greeting, options ...grpc.CallOption,
+) (clientwire.Welcome, error) {
 	var welcome clientwire.Welcome
 	var reply wrapperspb.BytesValue
 	request, _ := json.Marshal(g) // it has only a string and a boolean
-	switch err := to.Invoke(ctx, clientwire.GreetPath, wrapperspb.Bytes(request), &reply); {
+	switch err := to.Invoke(ctx, clientwire.GreetPath, wrapperspb.Bytes(request), &reply, options...); {
 	case status.Code(err) == codes.Unimplemented:
 		return welcome, nil
 	case err != nil:

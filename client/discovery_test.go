@@ -8,13 +8,15 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/internal/clientwire"
 )
 
-// Promises: client-1.
 func TestReadReplicasBehindAFirewallSlowNoMove(t *testing.T) {
 	for _, after := range []time.Duration{time.Millisecond, 45 * time.Second, time.Hour} {
 		perform(t, []string{"a:1", "b:1"}, func(p *play) {
@@ -40,7 +42,6 @@ func TestReadReplicasBehindAFirewallSlowNoMove(t *testing.T) {
 	}
 }
 
-// Promises: client-4.
 func TestOneReadReplicaDrawsNoMoreClientsThanAVoterHad(t *testing.T) {
 	perform(t, []string{"a:1", "b:1", "c:1"}, func(p *play) {
 		p.NoDiscovery = false
@@ -61,8 +62,6 @@ func TestOneReadReplicaDrawsNoMoreClientsThanAVoterHad(t *testing.T) {
 }
 
 // Each voter is replaced, and stopped a few seconds after the last.
-//
-// Promises: client-4.
 func TestAnIdleClientFollowsTheVotersAsTheyAreReplaced(t *testing.T) {
 	perform(t, []string{"0:1"}, func(p *play) {
 		p.NoDiscovery = false
@@ -87,5 +86,30 @@ func TestAnIdleClientFollowsTheVotersAsTheyAreReplaced(t *testing.T) {
 		defer cancel()
 		_, err := c.Get(ctx, "k")
 		p.check(err)
+	})
+}
+
+// It is a proxy with no certificate, and only its callers have tokens.
+func TestAClientWithNoNameDiscoversOnACallersToken(t *testing.T) {
+	perform(t, []string{"a:1"}, func(p *play) {
+		p.NoDiscovery = false
+		p.hire("b:1")
+		p.welcome.Replicas = []clientwire.Replica{{Cluster: 1, URLs: []string{"b:1"}}}
+		p.answers(pb.KV_Put_FullMethodName, always)
+		greet := p.parts[clientwire.GreetPath]
+		p.parts[clientwire.GreetPath] = func(a *actor, call grpc.ServerStream) error {
+			if len(metadata.ValueFromIncomingContext(call.Context(), rpctypes.TokenFieldNameGRPC)) == 0 {
+				return rpctypes.ErrGRPCUserEmpty
+			}
+			return greet(a, call)
+		}
+		c := p.connect()
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(p.Context(), 5*time.Second)
+		defer cancel()
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, "t")
+		p.check(put(c)(ctx))
+		p.actors["a:1"].kill()
+		p.check(put(c)(ctx))
 	})
 }

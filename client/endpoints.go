@@ -57,7 +57,7 @@ type endpoint struct {
 	// replica is set once some replica has described it.
 	replica *clientwire.Replica
 	// quickestDial needs no lock.
-	quickestDial atomic.Int64
+	quickestDial atomic.Pointer[time.Duration]
 }
 
 func newEndpoint(at place, given bool) *endpoint {

@@ -72,14 +72,18 @@ func (c *Client) Follow(ctx context.Context, prefix string, options FollowOption
 		}
 	}
 	m.life, m.stop = context.WithCancel(c.Ctx())
+	followed := make(chan struct{})
 	if options.File != "" {
 		if err := m.save(options.File); err != nil { // now, so that a bad path is an error
 			m.stop()
 			return nil, err
 		}
-		m.workers.Go(func() { m.keepSaved(options.File) })
+		m.workers.Go(func() { m.keepSaved(options.File, followed) })
 	}
-	m.workers.Go(m.follow)
+	m.workers.Go(func() {
+		defer close(followed)
+		m.follow()
+	})
 	m.workers.Go(func() { m.refresh(cmp.Or(options.Refresh, rules.DefaultRefresh)) })
 	return m, nil
 }

@@ -147,8 +147,7 @@ func (h *hedger) send(callers, ctx context.Context, a *attempt, patience time.Du
 	}
 	defer time.AfterFunc(patience, giveUp).Stop()
 	h.reply = h.replyType.New().Interface()
-	// The caller's options stay with the first copy, since they can point to the caller's variables.
-	h.err = h.call.send(callers, ctx, cancel, a, h.reply, nil)
+	h.err = h.call.send(callers, ctx, cancel, a, h.reply, credentialsIn(h.call.options))
 	h.inDoubt, h.tokenRefused = h.inDoubt || OutcomeUnknown(h.err), h.tokenRefused || a.tokenRefused
 	if ctx.Err() == nil && rules.Transient(h.err) && !rules.Overloaded(h.err) {
 		giveUp()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -101,7 +102,7 @@ func (a *anchorCache) fresh() (_ clientwire.Anchor, ok bool) {
 }
 
 // get asks with the credentials of whichever write needs it first.
-func (a *anchorCache) get(ctx context.Context, l *link) (clientwire.Anchor, error) {
+func (a *anchorCache) get(ctx context.Context, l *link, options []grpc.CallOption) (clientwire.Anchor, error) {
 	if anchor, ok := a.fresh(); ok {
 		return anchor, nil
 	}
@@ -117,9 +118,17 @@ func (a *anchorCache) get(ctx context.Context, l *link) (clientwire.Anchor, erro
 	if anchor, ok := a.fresh(); ok {
 		return anchor, nil
 	}
-	welcome, err := greet(ctx, l.conn, clientwire.Greeting{})
+	var greeting clientwire.Greeting
+	if l.pool.wantsIntroduction.Load() {
+		greeting = clientwire.Greeting{Discover: true, Zone: l.pool.config.Zone}
+	}
+	welcome, err := greet(ctx, l.conn, greeting, credentialsIn(options)...)
 	if err != nil {
 		return clientwire.Anchor{}, err
+	}
+	if len(welcome.Replicas) > 0 && l.pool.wantsIntroduction.Swap(false) {
+		l.pool.learn(welcome.Replicas)
+		go l.pool.improve()
 	}
 	life := rules.AnchorLife
 	if welcome.Anchor == (clientwire.Anchor{}) {

@@ -64,7 +64,12 @@ func (g *lag) moveTo(next *endpoint) {
 }
 
 // distance is the time of the quickest dial, or zero before the first.
-func (e *endpoint) distance() time.Duration { return time.Duration(e.quickestDial.Load()) }
+func (e *endpoint) distance() time.Duration {
+	if quickest := e.quickestDial.Load(); quickest != nil {
+		return *quickest
+	}
+	return 0
+}
 
 // vetDial comes before the handshake of a dial that took so long. It refuses a second link if the first is as slow.
 func (p *pool) vetDial(ctx context.Context, to *endpoint, took time.Duration) error {
@@ -86,9 +91,9 @@ func (p *pool) vetDial(ctx context.Context, to *endpoint, took time.Duration) er
 		}
 	}
 	// The limit is for a lost packet or a slow look-up.
-	took = max(min(took, rules.LongestRoundTrip), 1)
-	if to.distance() == 0 || took < to.distance() {
-		to.quickestDial.Store(int64(took))
+	took = min(took, rules.LongestRoundTrip)
+	if to.quickestDial.Load() == nil || took < to.distance() {
+		to.quickestDial.Store(&took)
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -59,7 +60,6 @@ func put(c *client.Client) func(context.Context) error {
 	}
 }
 
-// Promises: client-1.
 func TestShortDeadlinesLeaveAFailedReplicaToo(t *testing.T) {
 	perform(t, []string{"a:1", "b:1"}, func(p *play) {
 		p.cutOff()
@@ -168,7 +168,6 @@ func TestOneCallersLostRightMovesNobody(t *testing.T) {
 	})
 }
 
-// Promises: api-6.
 func TestAnIdleStreamHearsThatThereIsNoLeader(t *testing.T) {
 	perform(t, []string{"a:1"}, func(p *play) {
 		lost := time.Now().Add(time.Minute)
@@ -214,7 +213,6 @@ func TestAWaitForALockEndsOnlyAtAReplicaThatWasLeftAndIsCutOff(t *testing.T) {
 	}
 }
 
-// Promises: client-3.
 func TestSerializableReadsGoOnAfterAMoveWithNoMajority(t *testing.T) {
 	for _, c := range []struct {
 		name            string
@@ -306,10 +304,11 @@ func (c countedConn) Write(b []byte) (int, error) {
 // At 256 kbit/s, the write keeps its link's probes waiting for 6 s.
 func TestALargeWriteGetsThroughAThinLink(t *testing.T) {
 	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.Cleanup(func() { time.Sleep(time.Minute) }) // for the last bytes, once the client is closed
 		p.answers(pb.KV_Put_FullMethodName, always)
 		p.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := p.dial(ctx, network, address)
-			return thinConn{conn}, err
+			return newThinConn(p.Context(), conn), err
 		}
 		ctx, cancel := context.WithTimeout(p.Context(), time.Minute)
 		defer cancel()
@@ -317,13 +316,75 @@ func TestALargeWriteGetsThroughAThinLink(t *testing.T) {
 		if err != nil {
 			p.Error(err)
 		}
-		time.Sleep(time.Minute) // for the last bytes
 	})
 }
 
-type thinConn struct{ net.Conn }
+// A thinConn takes what is written at once, as a kernel does, and passes it on slowly.
+type thinConn struct {
+	net.Conn
+	queue chan []byte
+}
+
+func newThinConn(ctx context.Context, conn net.Conn) net.Conn {
+	c := thinConn{conn, make(chan []byte, 1000)}
+	go func() {
+		for {
+			select {
+			case b := <-c.queue:
+				time.Sleep(time.Duration(len(b)) * time.Second / 32_000)
+				_, _ = conn.Write(b) // a failure ends the reading too
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return c
+}
 
 func (c thinConn) Write(b []byte) (int, error) {
-	time.Sleep(time.Duration(len(b)) * time.Second / 32_000)
-	return c.Conn.Write(b)
+	c.queue <- slices.Clone(b)
+	return len(b), nil
+}
+
+// The survivors confirm a watch, and renew no lease.
+func TestAWatchDoesNotHurryTheDialsInAnOutage(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.reportsProgress(func(*pb.WatchRequest) error { return nil })
+		p.grantsLeases(10, func() error { return rpctypes.ErrGRPCTimeout })
+		c := p.connect()
+		p.watch(p.Context(), c.ActiveConnection(), new(pb.WatchCreateRequest))
+		held, err := c.Register(p.Context(), client.RegisterOptions{TTL: 10 * time.Second})
+		p.check(err)
+		defer held.Close()
+		time.Sleep(time.Minute)
+		if dials := len(p.dialled()); dials > 50 {
+			p.Errorf("it dialled %d times in a minute", dials)
+		}
+	})
+}
+
+type bearer string
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{rpctypes.TokenFieldNameGRPC: string(b)}, nil
+}
+
+func (bearer) RequireTransportSecurity() bool { return false }
+
+// With none, a replica would take the call for the certificate's.
+func TestAHedgeHasItsCallersCredentials(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		p.answers(pb.KV_Put_FullMethodName, func(a *actor, ctx context.Context) error {
+			if len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) == 0 {
+				p.Errorf("%s got a write with no token", a.address)
+			}
+			if a.address == "a:1" {
+				<-ctx.Done()
+			}
+			return nil
+		})
+		kv := pb.NewKVClient(p.connect().ActiveConnection())
+		_, err := kv.Put(p.Context(), new(pb.PutRequest), grpc.PerRPCCredentials(bearer("t")))
+		p.check(err)
+	})
 }

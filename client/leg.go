@@ -129,7 +129,7 @@ func (m *movingStream) runLeg(streamCtx context.Context, g *leg) error {
 	}
 	ctx = g.token.attach(ctx)
 	if m.isWatch() {
-		g.link.vetProgress(ctx)
+		g.link.vetProgress(ctx, credentialsIn(m.options))
 	}
 
 	m.mu.Lock()
@@ -188,7 +188,7 @@ func (m *movingStream) vetConfirmation(ctx context.Context, g *leg, reply *pb.Wa
 		return nil
 	}
 	// The caller may resume after this header, so a replica that is behind must not set it back.
-	now, err := pb.NewKVClient(m.conn).Range(ctx, &pb.RangeRequest{Key: key, CountOnly: true})
+	now, err := pb.NewKVClient(m.conn).Range(ctx, &pb.RangeRequest{Key: key, CountOnly: true}, credentialsIn(m.options)...)
 	if err == nil {
 		reply.Header.Revision = min(now.Header.GetRevision(), start-1)
 	}

@@ -19,7 +19,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-// Promises: client-2.
 func TestAStreamedListGoesOnAtItsRevisionAfterAMove(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	for i := range 200 {
@@ -53,7 +52,6 @@ func TestAStreamedListGoesOnAtItsRevisionAfterAMove(t *testing.T) {
 	}
 }
 
-// Promises: client-2.
 func TestAnOverloadedClusterGetsFewListsAgain(t *testing.T) {
 	perform(t, []string{"a:1"}, func(p *play) {
 		var heard atomic.Int32

@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -21,6 +23,15 @@ var errTokenInContext = errors.New("swapline: a token in the context would not l
 
 func hasToken(ctx context.Context) bool {
 	return hasHeader(ctx, rpctypes.TokenFieldNameGRPC) || hasHeader(ctx, rpctypes.TokenFieldNameSwagger)
+}
+
+// credentialsIn returns the options that say who is calling. They go with whatever is sent on that caller's behalf.
+// The others stay with its own call, since they can point to its variables.
+func credentialsIn(options []grpc.CallOption) []grpc.CallOption {
+	return slices.DeleteFunc(slices.Clone(options), func(option grpc.CallOption) bool {
+		_, isCredential := option.(grpc.PerRPCCredsCallOption)
+		return !isCredential
+	})
 }
 
 // A login has the token that the configuration provides for, if any.

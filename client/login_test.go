@@ -18,8 +18,6 @@ import (
 )
 
 // The client has root's certificate, and the password of a user with no rights.
-//
-// Promises: client-9.
 func TestAClientWithAPasswordNeverActsAsItsCertificate(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1, TLS: true, MutualTLS: true})
 	_, err := f.operator.UserAdd(f.ctx, "app", "secret")
@@ -73,7 +71,6 @@ func (p *play) register(ttl time.Duration) *client.Registration {
 	return held
 }
 
-// Promises: client-3, client-11.
 func TestALeaseMovesWithTheLastTokenWhileItsIssuerIsDown(t *testing.T) {
 	for _, hangs := range []bool{false, true} {
 		perform(t, []string{"a:1", "b:1"}, func(p *play) {
@@ -95,7 +92,6 @@ func TestALeaseMovesWithTheLastTokenWhileItsIssuerIsDown(t *testing.T) {
 	}
 }
 
-// Promises: client-11.
 func TestRefusalsAfterAnOutageEndARegistrationOnlyAfterAWholeTTL(t *testing.T) {
 	perform(t, []string{"a:1"}, func(p *play) {
 		var trouble atomic.Pointer[error]
@@ -115,7 +111,6 @@ func TestRefusalsAfterAnOutageEndARegistrationOnlyAfterAWholeTTL(t *testing.T) {
 	})
 }
 
-// Promises: client-3.
 func TestAWatchWhoseTokenHasEndedWaitsForTheIssuer(t *testing.T) {
 	perform(t, []string{"a:1"}, func(p *play) {
 		var i issuer

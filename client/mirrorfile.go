@@ -50,11 +50,12 @@ func (m *Mirror) load(path string) (loaded bool) {
 	return true
 }
 
-func (m *Mirror) keepSaved(path string) {
+// keepSaved saves for the last time once followed is closed, after which nothing changes.
+func (m *Mirror) keepSaved(path string, followed <-chan struct{}) {
 	for last := false; !last; wait.Sleep(m.life, savePause) {
 		select {
 		case <-m.unsaved:
-		case <-m.life.Done():
+		case <-followed:
 			last = true
 		}
 		if err := m.save(path); err != nil {

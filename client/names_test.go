@@ -15,8 +15,6 @@ import (
 )
 
 // The replica at the first address is paused: its kernel accepts, and nothing answers.
-//
-// Promises: client-1.
 func TestEachAddressOfANameIsTried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, server := bufconn.Listen(1<<20), grpc.NewServer()

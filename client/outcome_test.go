@@ -20,7 +20,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-// Promises: client-5.
 func TestAWriteIsNotCalledRefusedOverTheSizeOfItsReply(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	c := f.client(client.Config{})
@@ -32,7 +31,9 @@ func TestAWriteIsNotCalledRefusedOverTheSizeOfItsReply(t *testing.T) {
 			t.Errorf("through the %s client, a deletion that was applied got %v", name, err)
 		}
 	}
-	if _, err := c.Put(f.ctx, "k", strings.Repeat("v", 3<<20)); err == nil || client.OutcomeUnknown(err) {
+	large := &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 3<<20)}
+	_, err := pb.NewKVClient(c.ActiveConnection()).Put(f.ctx, large, grpc.MaxCallSendMsgSize(2<<20))
+	if client.OutcomeUnknown(err) || status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a write that was too large to send got %v", err)
 	}
 	if _, err := c.Put(f.ctx, "k", strings.Repeat("v", 1600<<10)); !errors.Is(err, rpctypes.ErrRequestTooLarge) {
@@ -40,7 +41,12 @@ func TestAWriteIsNotCalledRefusedOverTheSizeOfItsReply(t *testing.T) {
 	}
 }
 
-// Promises: client-5.
+func TestAWriteMayBeAsLargeAsTheReplicasAllow(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1, Flags: []string{"--max-request-bytes=10485760"}})
+	_, err := f.client(client.Config{}).Put(f.ctx, "k", strings.Repeat("v", 3<<20))
+	f.check(err)
+}
+
 func TestOnlyTheMarkRulesOutAWriteAtAReplicaThatSendsIt(t *testing.T) {
 	for _, marks := range []bool{true, false} {
 		perform(t, []string{"a:1"}, func(p *play) {
@@ -58,8 +64,6 @@ func TestOnlyTheMarkRulesOutAWriteAtAReplicaThatSendsIt(t *testing.T) {
 }
 
 // The cluster takes no IDs. The first try is still greeting its replica when the hedge sends the only copy.
-//
-// Promises: client-5.
 func TestTheFirstTrysRefusalSaysNothingOfTheHedge(t *testing.T) {
 	perform(t, []string{"a:1", "b:1"}, func(p *play) {
 		p.IdleProbe = time.Second

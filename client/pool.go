@@ -45,6 +45,9 @@ type pool struct {
 	// proven is set once a link has proved itself since the last round of dials.
 	// failing is set from a strike until the next proof.
 	proven, failing atomic.Bool
+	// wantsIntroduction is set if the client has no name of its own to discover with, as a proxy may not.
+	// The next greeting for a caller's write then asks for it.
+	wantsIntroduction atomic.Bool
 	// lost is raised when the current link is dropped.
 	lost wait.Signal
 

@@ -9,12 +9,13 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/swapline/swapline/internal/clientwire/rules"
 )
 
 // vetProgress asks a replica that is in doubt for its version. Without an answer, the doubt stays for this stream.
-func (l *link) vetProgress(ctx context.Context) {
+func (l *link) vetProgress(ctx context.Context, credentials []grpc.CallOption) {
 	if !l.progressInDoubt.Load() {
 		return
 	}
@@ -22,7 +23,7 @@ func (l *link) vetProgress(ctx context.Context) {
 	defer l.expect(-1)
 	ctx, cancel := context.WithTimeout(ctx, rules.LongestRetry)
 	defer cancel()
-	reply, err := pb.NewMaintenanceClient(l.conn).Status(ctx, new(pb.StatusRequest))
+	reply, err := pb.NewMaintenanceClient(l.conn).Status(ctx, new(pb.StatusRequest), credentials...)
 	if err == nil && progressIsSound(reply.Version) {
 		l.progressInDoubt.Store(false)
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster"
 )
 
-// Promises: client-13.
 func TestAMirrorSyncsAfterAMoveThoughNobodyWrites(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	var w wire
@@ -90,8 +89,6 @@ func TestAQuietWatchKeepsUpThoughItsConnectionsAreShort(t *testing.T) {
 }
 
 // The replica's watches are at revision 2, and the store at 9.
-//
-// Promises: api-5.
 func TestAConfirmationSetsNoCallerBack(t *testing.T) {
 	for start, want := range map[int64]int64{5: 4, 1000: 9} {
 		perform(t, []string{"a:1"}, func(p *play) {

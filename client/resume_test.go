@@ -35,8 +35,6 @@ func (p *play) newConn() *client.Conn {
 }
 
 // Each etcd names revision 100 when it is asked for progress. An early one then sends an event from before that.
-//
-// Promises: client-3.
 func TestProgressCountsOnlyFromAnEtcdThatIsKnownToBeSound(t *testing.T) {
 	versions := map[string]bool{"3.5.0": false, "3.4.30": false, "": false, "3.5.13": true, "3.7.4": true}
 	for version, sound := range versions {
@@ -64,7 +62,7 @@ func TestProgressCountsOnlyFromAnEtcdThatIsKnownToBeSound(t *testing.T) {
 
 // The caller brings its own token, as behind the proxy, and the restore ends that.
 //
-// Promises: client-3, watch-3.
+// Promises: watch-3.
 func TestARestoreEndsEachWatchAtARevisionThatTheNewClusterHas(t *testing.T) {
 	f := start(t, cluster.Options{Size: 1})
 	backup := filepath.Join(t.TempDir(), "backup")

@@ -4,6 +4,7 @@ package proxy
 // for it, and is refused at once otherwise: even one that is unread holds up to a window.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -28,10 +31,7 @@ const (
 	loginBytes = 16 << 10
 )
 
-var (
-	errCompressed = status.Error(codes.Unimplemented, "swapline: the proxy takes no compressed request")
-	errUnsized    = status.Error(codes.Internal, "swapline: this version of gRPC does not tell a request's size")
-)
+var errUnsized = status.Error(codes.Internal, "swapline: this version of gRPC does not tell a request's size")
 
 type budget struct {
 	largeBytes atomic.Int64
@@ -42,7 +42,7 @@ type budget struct {
 // A wireStream is gRPC's own stream of a call. Its RecvMsg would take in a whole message before telling the size.
 type wireStream interface {
 	ReadMessageHeader(header []byte) error
-	Read(bytes int) (mem.BufferSlice, error)
+	Read(size int) (mem.BufferSlice, error)
 }
 
 // receive reads a caller's next request, which has its room until release. It returns io.EOF after the last.
@@ -57,24 +57,52 @@ func (b *budget) receive(caller grpc.ServerStream, method string, into proto.Mes
 	} else if err != nil {
 		return nil, cutShort(err)
 	}
-	if header[0] != 0 {
-		return nil, errCompressed
-	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
 	release, err := b.reserve(method, size)
 	if err != nil {
 		return nil, err
 	}
 	encoded, err := wire.Read(int(size))
-	if err == nil {
-		err = newBacklogCodec().Unmarshal(encoded, into)
-		encoded.Free()
-	}
 	if err != nil {
 		release()
 		return nil, cutShort(err)
 	}
+	defer encoded.Free()
+	plain := encoded
+	if compressed := header[0] != 0; compressed {
+		defer release()
+		if plain, release, err = b.inflate(method, encoded); err != nil {
+			return nil, err
+		}
+	}
+	if err := newBacklogCodec().Unmarshal(plain, into); err != nil {
+		release()
+		return nil, cutShort(err)
+	}
 	return release, nil
+}
+
+// inflate doubles a request's room until it fits.
+func (b *budget) inflate(method string, compressed mem.BufferSlice) (_ mem.BufferSlice, release func(), _ error) {
+	source := compressed.Reader()
+	defer source.Close()
+	inflater, err := encoding.GetCompressor(gzip.Name).Decompress(source)
+	if err != nil {
+		return nil, nil, cutShort(err)
+	}
+	var plain bytes.Buffer
+	for room := int64(smallBytes); ; room *= 2 {
+		if release, err = b.reserve(method, room); err != nil {
+			return nil, nil, err
+		}
+		if _, err = io.CopyN(&plain, inflater, room-int64(plain.Len())); errors.Is(err, io.EOF) {
+			return mem.BufferSlice{mem.SliceBuffer(plain.Bytes())}, release, nil
+		}
+		release()
+		if err != nil {
+			return nil, nil, cutShort(err)
+		}
+	}
 }
 
 func cutShort(err error) error {

@@ -14,6 +14,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
@@ -22,7 +23,6 @@ import (
 	"github.com/swapline/swapline/internal/proxy"
 )
 
-// Promises: client-15.
 func TestOnlySoManyBytesWaitForAStoreThatIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var running sync.WaitGroup
@@ -69,4 +69,21 @@ func TestOnlySoManyBytesWaitForAStoreThatIsDown(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func TestACompressedRequestCountsAtItsFullSize(t *testing.T) {
+	f := start(t, false)
+	conn := f.overTCP(clientv3.Config{}).ActiveConnection()
+	kv, compress := pb.NewKVClient(conn), grpc.UseCompressor("gzip")
+	put := &pb.PutRequest{Key: []byte("k"), Value: make([]byte, 5000)}
+	f.check(errorOf(kv.Put(f.ctx, put, compress)))
+	got, err := kv.Range(f.ctx, &pb.RangeRequest{Key: put.Key}, compress)
+	if err != nil || len(got.Kvs[0].Value) != len(put.Value) {
+		t.Errorf("the read got %v and %v", got, err)
+	}
+	login := &pb.AuthenticateRequest{Name: strings.Repeat("x", 1<<20)}
+	_, err = pb.NewAuthClient(conn).Authenticate(f.ctx, login, compress)
+	if !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
+		t.Errorf("a large login got %v", err)
+	}
 }

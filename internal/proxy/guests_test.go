@@ -13,7 +13,6 @@ import (
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
-// Promises: client-16.
 func TestTurningAuthenticationOffLendsNobodyTheCertificate(t *testing.T) {
 	f := start(t, true)
 	owner := clustertest.Client(t, clientv3.Config{Endpoints: []string{"unix://" + f.socket}})
