@@ -3,6 +3,7 @@ package api
 // This file is the server's side of package clientwire.
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"strconv"
@@ -46,19 +47,20 @@ func drawReplicas(cards []census.Card, zone string, cluster uint64) (drawn []cli
 	near, far := nearReadReplicas, farReadReplicas
 	for _, i := range rand.Perm(len(cards)) {
 		card := &cards[i]
+		where := cmp.Or(card.Zone, card.Region) // or a client with no zone would take a standby for its neighbour
 		switch {
 		case !card.Fit || card.Stopping || card.Reserved || len(card.Prefixes) > 0:
 			continue
 		case !card.ReadReplica:
-		case card.Zone == zone && near > 0:
+		case where == zone && near > 0:
 			near--
-		case card.Zone != zone && far > 0:
+		case where != zone && far > 0:
 			far--
 		default:
 			continue
 		}
 		drawn = append(drawn, clientwire.Replica{
-			Cluster: cluster, URLs: card.ClientURLs, Zone: card.Zone, ReadReplica: card.ReadReplica,
+			Cluster: cluster, URLs: card.ClientURLs, Zone: where, ReadReplica: card.ReadReplica,
 		})
 	}
 	return drawn

@@ -22,7 +22,7 @@ var ErrUnknown = errors.New("swapline: this replica has yet to learn of the othe
 type Card struct {
 	ID                   uint64
 	Name                 string
-	Zone                 string
+	Zone, Region         string
 	PeerURLs, ClientURLs []string
 	ReadReplica          bool
 	// Reserved is set for a read replica that is there to keep the archive, or as a spare.

@@ -16,7 +16,7 @@ func encode(cards, gone []Card) []byte {
 		return &censuspb.Card{
 			Id: c.ID, Name: text(c.Name), Zone: text(c.Zone), PeerUrls: each(c.PeerURLs, text), ClientUrls: each(c.ClientURLs, text),
 			ReadReplica: c.ReadReplica, Prefixes: each(c.Prefixes, func(p string) []byte { return []byte(p) }), Fit: c.Fit, Watches: int64(c.Watches),
-			Started: c.Started, Starting: c.Starting, Stopping: c.Stopping, Reserved: c.Reserved,
+			Started: c.Started, Starting: c.Starting, Stopping: c.Stopping, Reserved: c.Reserved, Region: text(c.Region),
 		}
 	}
 	encoded, _ := proto.Marshal(&censuspb.Cards{Cards: each(cards, toMessage), Gone: each(gone, toMessage)}) // only invalid text could fail
@@ -38,7 +38,7 @@ func decode(encoded []byte) (cards, gone []Card, _ error) {
 		return Card{
 			ID: c.Id, Name: c.Name, Zone: c.Zone, PeerURLs: c.PeerUrls, ClientURLs: c.ClientUrls,
 			ReadReplica: c.ReadReplica, Prefixes: each(c.Prefixes, func(p []byte) string { return string(p) }), Fit: c.Fit, Watches: int(c.Watches),
-			Started: c.Started, Starting: c.Starting, Stopping: c.Stopping, Reserved: c.Reserved,
+			Started: c.Started, Starting: c.Starting, Stopping: c.Stopping, Reserved: c.Reserved, Region: c.Region,
 		}
 	}
 	return each(message.Cards, toCard), each(message.Gone, toCard), nil

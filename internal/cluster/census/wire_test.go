@@ -9,7 +9,7 @@ func TestACardArrivesWhole(t *testing.T) {
 	sent := Card{
 		ID: 1, Name: "n", Zone: "z", PeerURLs: []string{"p", "q"}, ClientURLs: []string{"c"},
 		ReadReplica: true, Prefixes: []string{"/a", "\xff\x00"}, Fit: true, Watches: 7, Started: 8,
-		Starting: true, Stopping: true, Reserved: true,
+		Starting: true, Stopping: true, Reserved: true, Region: "east",
 	}
 	for field, value := range reflect.ValueOf(sent).Fields() {
 		if value.IsZero() {

@@ -92,6 +92,7 @@ type Card struct {
 	Starting      bool                   `protobuf:"varint,11,opt,name=starting,proto3" json:"starting,omitempty"`
 	Stopping      bool                   `protobuf:"varint,12,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	Reserved      bool                   `protobuf:"varint,13,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	Region        string                 `protobuf:"bytes,14,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +218,13 @@ func (x *Card) GetReserved() bool {
 	return false
 }
 
+func (x *Card) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 var File_internal_cluster_census_censuspb_census_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
@@ -224,7 +232,7 @@ const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
 	"-internal/cluster/census/censuspb/census.proto\x12\x0fswapline.census\"_\n" +
 	"\x05Cards\x12+\n" +
 	"\x05cards\x18\x01 \x03(\v2\x15.swapline.census.CardR\x05cards\x12)\n" +
-	"\x04gone\x18\x02 \x03(\v2\x15.swapline.census.CardR\x04gone\"\xd5\x02\n" +
+	"\x04gone\x18\x02 \x03(\v2\x15.swapline.census.CardR\x04gone\"\xed\x02\n" +
 	"\x04Card\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -240,7 +248,8 @@ const file_internal_cluster_census_censuspb_census_proto_rawDesc = "" +
 	" \x01(\x03R\astarted\x12\x1a\n" +
 	"\bstarting\x18\v \x01(\bR\bstarting\x12\x1a\n" +
 	"\bstopping\x18\f \x01(\bR\bstopping\x12\x1a\n" +
-	"\breserved\x18\r \x01(\bR\breservedB?Z=github.com/swapline/swapline/internal/cluster/census/censuspbb\x06proto3"
+	"\breserved\x18\r \x01(\bR\breserved\x12\x16\n" +
+	"\x06region\x18\x0e \x01(\tR\x06regionB?Z=github.com/swapline/swapline/internal/cluster/census/censuspbb\x06proto3"
 
 var (
 	file_internal_cluster_census_censuspb_census_proto_rawDescOnce sync.Once
