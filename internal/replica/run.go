@@ -90,6 +90,7 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 		start(r.writes.RunJobs)
 		start(r.leases.Expiry.Timers.Run)
 		start(r.leases.Expiry.BorrowTimers)
+		start(r.leases.Expiry.Excuses.Run)
 		start(r.leases.Expiry.Redials.Run)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/leader"
 	"github.com/swapline/swapline/internal/cluster/raftnode"
 	"github.com/swapline/swapline/internal/cluster/route"
+	"github.com/swapline/swapline/internal/serve/leasing"
 	"github.com/swapline/swapline/internal/serve/write"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -18,7 +19,8 @@ import (
 type Shutdown struct {
 	life   context.Context
 	stop   context.CancelCauseFunc
-	node   *raftnode.Node // nil on a read replica
+	node   *raftnode.Node // nil on a read replica, as is expiry
+	expiry *leasing.Expiry
 	health *health.Judge
 	routes *route.Table
 	writes *write.Path
@@ -30,6 +32,8 @@ type Shutdown struct {
 	began atomic.Pointer[time.Time]
 	// shunnable is set once a client has called that shuns an endpoint for a while after it was down.
 	shunnable atomic.Bool
+	// awaitedExcuse keeps a stop from waiting for that at each of its steps.
+	awaitedExcuse atomic.Bool
 }
 
 // NoteShunningClient makes Linger wait.
@@ -69,11 +73,13 @@ func (s *Shutdown) HandOver() {
 	if s.node == nil {
 		return
 	}
-	disks := min(s.node.Succession.SyncTime(), longestHandOverSyncs)
+	disks := min(s.node.Succession.SyncTime()*3/2, longestHandOverSyncs) // the half is for the commit of its excuse
 	ctx, cancel := context.WithTimeout(s.life, handOverTimeout+handOverTrips*s.routes.RoundTrip()+disks)
 	defer cancel()
 	if err := s.node.Succession.HandOver(ctx); err != nil {
 		s.logger.Warn("could not hand over the lead", "error", err)
+	} else if !s.awaitedExcuse.Swap(true) {
+		s.expiry.Excuses.AwaitOwn(ctx)
 	}
 }
 

@@ -47,7 +47,9 @@ func (u *update) retireSecret(e envelope) error {
 
 // Renews reports whether the command renews leases, or opens or extends sessions.
 func (c Command) Renews() bool {
-	renewing := []kind{kindKeepAlives, kindRenew, kindPromiseLeases, kindOpenSession, kindExtendSessions}
+	renewing := []kind{
+		kindKeepAlives, kindRenew, kindPromiseLeases, kindExcuseMembers, kindOpenSession, kindExtendSessions,
+	}
 	return slices.Contains(renewing, c.kind())
 }
 

@@ -27,6 +27,7 @@ type Effects struct {
 	Common         []CommonEntry
 	Leases         []LeaseChange
 	Promises       []LeasePromise
+	Excused        []uint64 // see [ExcuseMembers]
 	MembersChanged bool
 	AuthChanged    bool
 	// Recheck names the users who have changed, and the roles that may let their holders read less.
@@ -200,6 +201,8 @@ func (u *update) apply(cmd Command, result *Result) error {
 		result.TTLs, err = u.keepAlive(e.body)
 	case kindPromiseLeases:
 		err = u.promiseLeases(e.body)
+	case kindExcuseMembers:
+		err = u.excuseMembers(e.body)
 	case kindStampLeases:
 		err = u.stampLeases(e.body)
 	case kindExpire:

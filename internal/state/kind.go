@@ -82,6 +82,7 @@ const (
 	// Any higher kind needs cluster version 7.
 	kindForgetReplies kind = 200
 	kindEnrolAnew     kind = 182 // kindEnrolDisk, which also drops the listings under that disk's earlier IDs
+	kindExcuseMembers kind = 230
 )
 
 // since returns the cluster version that brought the kind.
@@ -156,6 +157,7 @@ var messages = [...]struct{ request, reply proto.Message }{
 	kindListQuotas:     {&quotaListRequest{}, &quotaListResponse{}},
 	kindHoldLeases:     {},
 	kindPromiseLeases:  {},
+	kindExcuseMembers:  {},
 	kindSkipRevisions:  {},
 	kindChoose:         {},
 	kindWithdraw:       {},

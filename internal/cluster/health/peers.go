@@ -110,6 +110,13 @@ func (j *Judge) MissedVoters() (count int) {
 	return count
 }
 
+// IsHeard reports whether another member has sent a report lately, and has not hung up since.
+func (j *Judge) IsHeard(id uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return !j.find(id).heard.IsZero()
+}
+
 // Follows reports whether another member has caught up, however slow its disk is.
 func (j *Judge) Follows(id uint64) bool {
 	j.mu.Lock()

@@ -28,7 +28,8 @@ func TestASyncIsTimedExactlyUnlessItIsQuickOrTheProcessWasPaused(t *testing.T) {
 			}
 			time.Sleep(c.took)
 			done()
-			if m.read(&syncs, tick, tick); m.latest != c.want {
+			m.read(&syncs, tick, tick)
+			if m.latest != c.want {
 				t.Errorf("a sync of %v reads as %v, want %v", c.took, m.latest, c.want)
 			}
 		})

@@ -22,7 +22,8 @@ type abdication struct {
 func (a *abdication) review(status raft.BasicStatus) {
 	n, probe := a.node, a.probe
 	a.probe = 0
-	if a.backlogged++; status.RaftState != raft.StateLeader || status.Applied >= n.termStart || !n.Health.Behind() {
+	a.backlogged++
+	if status.RaftState != raft.StateLeader || status.Applied >= n.termStart || !n.Health.Behind() {
 		a.backlogged = 0
 	}
 	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || !n.Health.CanElect() {
@@ -39,7 +40,8 @@ func (a *abdication) review(status raft.BasicStatus) {
 	// A hung disk that has had nothing to sync looks sound. If most are like that, nobody can be elected,
 	// and this leader still answers reads. So the others first show that they can save an entry.
 	if n.Health.Stalled() != health.NoPart && (probe == 0 || status.GetCommit() < probe) {
-		if a.probe = probe; probe == 0 {
+		a.probe = probe
+		if probe == 0 {
 			a.appendProbe(status)
 		}
 		return

@@ -83,7 +83,8 @@ func (b *blockage) handOver(status raft.BasicStatus) {
 	}
 	sameSide := slices.DeleteFunc(slices.Clone(n.voters), complains) // of whatever is in the way
 	if next := n.Succession.successor(sameSide...); next.prospect != health.Unfit {
-		n.Logger.Warn("handing over the lead, since most voters' calls do not arrive here: check the MTU and the firewall", "to", hexID(next.id))
+		n.Logger.Warn("handing over the lead, since most voters' calls do not arrive here: check the MTU and the firewall",
+			"to", hexID(next.id))
 		b.rested = time.Now().Add(handOverRest * n.ElectionTimeout)
 		n.Succession.begin(next.id)
 	}

@@ -61,10 +61,13 @@ type candidate struct {
 }
 
 func (c candidate) beats(other candidate) bool {
-	return cmp.Or(cmp.Compare(c.prospect, other.prospect), cmp.Compare(c.priority, other.priority), cmp.Compare(c.match, other.match)) > 0
+	return cmp.Or(
+		cmp.Compare(c.prospect, other.prospect), cmp.Compare(c.priority, other.priority), cmp.Compare(c.match, other.match),
+	) > 0
 }
 
-// successor returns the voter best placed to lead next, if any: by its prospect, its priority, and how far its log goes.
+// successor returns the voter best placed to lead next, if any: by its prospect, its priority, and how far its log
+// goes.
 func (s *Succession) successor(except ...uint64) (best candidate) {
 	n := s.node
 	n.raft.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
@@ -72,7 +75,8 @@ func (s *Succession) successor(except ...uint64) (best candidate) {
 			return
 		}
 		c := candidate{id: id, match: p.Match}
-		if c.prospect, c.priority = n.Health.Claim(id); s.attempts.resting(id) {
+		c.prospect, c.priority = n.Health.Claim(id)
+		if s.attempts.resting(id) {
 			c.prospect, c.priority = min(c.prospect, health.Doubtful), 0
 		}
 		if c.beats(best) {
@@ -125,7 +129,8 @@ func (s *Succession) HandOver(ctx context.Context) error {
 	next := raft.None
 	n.drive(func() {
 		if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader {
-			if next = cmp.Or(status.LeadTransferee, s.successor().id); next != raft.None {
+			next = cmp.Or(status.LeadTransferee, s.successor().id)
+			if next != raft.None {
 				s.begin(next)
 			}
 		}

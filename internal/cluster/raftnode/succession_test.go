@@ -13,7 +13,9 @@ import (
 // hearFailedHandOver has leader 2 pass the lead to member 3, whose log has fallen behind.
 func (r *rig) hearFailedHandOver() {
 	r.hear(raftpb.MsgApp, 2, 2, entriesAfter(1, 1, 2, 1, 1))
-	r.hear(raftpb.MsgVote, 3, 3, &raftpb.Message{Index: new(uint64(1)), LogTerm: new(uint64(1)), Context: []byte("CampaignTransfer")})
+	r.hear(raftpb.MsgVote, 3, 3, &raftpb.Message{
+		Index: new(uint64(1)), LogTerm: new(uint64(1)), Context: []byte("CampaignTransfer"),
+	})
 	r.sync()
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
@@ -81,9 +80,13 @@ func TestStoppingALeaderOnSlowDisksEndsNoLeaseOfSixteenSyncs(t *testing.T) {
 	}
 }
 
-// The TTL is ten syncs long, but nothing is renewed while the votes and the new leader's first entry are synced.
+// The TTL is ten syncs long, and the votes and the new leader's first entry take six.
+//
+// Promises: lease-4.
 func TestStoppingALeaderOnSlowDisksEndsNoLiveLease(t *testing.T) {
-	knownbug.FailsAtTimes(t, stopLeaderOnSlowDisks(t, 5))
+	if err := stopLeaderOnSlowDisks(t, 5); err != nil {
+		t.Error(err)
+	}
 }
 
 // firstLoss names a lease that the client has given up, if there is one.

@@ -5,6 +5,7 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -52,7 +53,9 @@ func (o operator) termAt(m *machine) uint64 {
 }
 
 func (o operator) byID(machines []*machine) []*machine {
-	return slices.SortedFunc(slices.Values(machines), func(a, b *machine) int { return cmp.Compare(o.votingID(a), o.votingID(b)) })
+	return slices.SortedFunc(slices.Values(machines), func(a, b *machine) int {
+		return cmp.Compare(o.votingID(a), o.votingID(b))
+	})
 }
 
 // moveLead asks once.
@@ -155,7 +158,6 @@ func TestAPreferredVoterWithASlowDiskTakesTheLeadOnceOrIsPassedOver(t *testing.T
 	}
 }
 
-// Promises: chart-3.
 func TestAVoterWithAHungDiskIsNotReady(t *testing.T) {
 	playStory(t, 0, func(o operator) {
 		leader, followers := o.settled()
@@ -169,7 +171,7 @@ func TestAVoterWithAHungDiskIsNotReady(t *testing.T) {
 					return err
 				})
 				if hung := m == followers[0] && plan.Rules != nil; hung != (err != nil) {
-					o.must(fmt.Errorf("%s, whose disk hangs: %t, answers a health check with: %v", m.name, hung, err))
+					o.must(errors.Join(fmt.Errorf("%s, whose disk hangs: %t, is healthy: %t", m.name, hung, err == nil), err))
 				}
 			}
 		}
@@ -200,11 +202,13 @@ func TestALeavingVoterThatIsElectedAgainHandsOverAtOnce(t *testing.T) {
 		o.drain(leaving)
 		for range 3 {
 			time.Sleep(time.Second)
-			_, err := pb.NewMaintenanceClient(o.leaderAmong(others).conn()).MoveLeader(o.ctx, &pb.MoveLeaderRequest{TargetID: id})
+			leader := o.leaderAmong(others)
+			_, err := pb.NewMaintenanceClient(leader.conn()).MoveLeader(o.ctx, &pb.MoveLeaderRequest{TargetID: id})
 			o.must(err)
 			time.Sleep(500 * time.Millisecond)
 			began := time.Now()
-			if o.leaderAmong(others); time.Since(began) > 100*time.Millisecond {
+			o.leaderAmong(others)
+			if time.Since(began) > 100*time.Millisecond {
 				o.must(fmt.Errorf("it kept the lead for another %v", time.Since(began)))
 			}
 		}

@@ -73,7 +73,7 @@ func TestALoanTellsARestartedVoterOfEachLeasesConnection(t *testing.T) {
 		if err := errors.Join(err, malformed, early); err != nil {
 			f.t.Fatal(err)
 		}
-		f.timers.shorten(era, page.timers)
+		f.timers.adopt(era, page.timers, false)
 		f.run(fleetSize, fleetTTL)
 		f.run(0, 2*fleetTTL)
 		f.expect(3*fleetSize, true)

@@ -5,6 +5,8 @@ package lease
 //
 // That keeps invariant 1. The leader answers only once it has applied all that the borrower had, and
 // a timer that has been restarted since the borrower asked is left alone.
+//
+// A member whose timers are not assured also lengthens them to the leader's.
 
 import (
 	"context"
@@ -19,7 +21,10 @@ import (
 // loanPage timers hold up either applier for about a millisecond.
 const loanPage = 8192
 
-var errRebuilding = errors.New("the lease timers are being rebuilt")
+var (
+	errRebuilding  = errors.New("the lease timers are being rebuilt")
+	errOtherLender = errors.New("the lead has moved during a loan")
+)
 
 // Borrow keeps the timers close to the leader's, until ctx ends. ask has the leader call [Timers.Lend].
 // It returns nothing if there is nothing to borrow.
@@ -40,30 +45,41 @@ func (t *Timers) Borrow(ctx context.Context, ask func(context.Context, []byte) (
 
 func (t *Timers) borrow(ctx context.Context, ask func(context.Context, []byte) ([]byte, error)) error {
 	fetch := func(request loan) (loan, error) {
+		request.borrower = t.opts.Self()
 		reply, err := ask(ctx, request.encode())
 		if err != nil {
 			return loan{}, err
 		}
 		return decodeLoan(reply)
 	}
+	t.mu.Lock()
+	before := t.assurance
+	t.mu.Unlock()
 	page, err := fetch(loan{})
 	if err != nil {
 		return err
 	}
 	t.opts.Redials.borrow(page.redials)
-	if page.rest == 0 {
-		return nil
-	}
 	if err := t.awaitApplied(ctx, page.applied); err != nil { // a backlog restarts timers that are old at the leader
 		return err
 	}
 	era, applied, err := t.beginEra()
-	for err == nil && page.rest > 0 {
-		if page, err = fetch(loan{applied: applied, rest: page.rest}); err == nil {
-			t.shorten(era, page.timers)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	for term := page.term; page.rest > 0; {
+		if page, err = fetch(loan{applied: applied, rest: page.rest}); err != nil {
+			return err
+		}
+		if page.term != term { // its table has another order
+			return errOtherLender
+		}
+		t.adopt(era, page.timers, !before.holds())
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.assurance.mended = max(t.assurance.mended, before.lapses)
+	return nil
 }
 
 // beginEra sets apart the timers that start from now on. It returns an index that covers the renewals of all the others.
@@ -80,12 +96,16 @@ func (t *Timers) beginEra() (era uint32, applied uint64, _ error) {
 	return era, view.Mark().Index, nil
 }
 
-func (t *Timers) shorten(era uint32, lent []lentTimer) {
+func (t *Timers) adopt(era uint32, lent []lentTimer, lengthen bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	from := t.clock.now() + t.opts.Blindness // which the leader's clock may yet give back
 	for _, one := range lent {
 		running, ok := t.running.get(one.id)
+		if ok && lengthen && one.left > running.deadline-from {
+			running.deadline = from + min(one.left, math.MaxInt64-from)
+			t.running.set(running)
+		}
 		if !ok || running.era >= era {
 			continue
 		}
@@ -114,6 +134,9 @@ func (t *Timers) Lend(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.opts.Readmit(request.borrower); err != nil {
+		return nil, err
+	}
 	page, err := t.pageBefore(request.rest)
 	page.applied, _ = t.opts.Progress()
 	page.redials = redials
@@ -128,10 +151,10 @@ func (t *Timers) pageBefore(place uint64) (page loan, _ error) {
 	if t.rebuild != nil {
 		return page, errRebuilding
 	} else if place == 0 {
-		return loan{rest: uint64(len(all))}, nil
+		return loan{rest: uint64(len(all)), term: t.assurance.office}, nil
 	}
 	end := min(place, uint64(len(all)))
-	page.rest = end - min(end, loanPage)
+	page.term, page.rest = t.assurance.office, end-min(end, loanPage)
 	page.timers = make([]lentTimer, 0, end-page.rest)
 	for _, running := range all[page.rest:end] {
 		page.timers = append(page.timers, lentTimer{
@@ -158,6 +181,8 @@ type loan struct {
 	rest    uint64 // how many timers come before the page
 	timers  []lentTimer
 	redials redialWait
+	// borrower is the member that asks, and term the one that the lender leads. Release 6 gives neither.
+	borrower, term uint64
 }
 
 type lentTimer struct {
@@ -179,6 +204,8 @@ const (
 	longestRedialField
 	redialField
 	redialIndexField
+	borrowerField
+	termField
 )
 
 func (l loan) encode() []byte {
@@ -186,6 +213,7 @@ func (l loan) encode() []byte {
 	b = schema.AppendUintField(b, longestRedialField, uint64(l.redials.longest))
 	b = schema.AppendUintField(b, redialField, uint64(l.redials.left))
 	b = schema.AppendUintField(b, redialIndexField, l.redials.index)
+	b = schema.AppendUintField(schema.AppendUintField(b, borrowerField, l.borrower), termField, l.term)
 	for _, one := range l.timers {
 		switch b = schema.AppendUintField(b, idField, uint64(one.id)); {
 		case one.client == 0:
@@ -214,6 +242,10 @@ func decodeLoan(b []byte) (l loan, _ error) {
 			l.redials.left = time.Duration(f.Uint)
 		case redialIndexField:
 			l.redials.index = f.Uint
+		case borrowerField:
+			l.borrower = f.Uint
+		case termField:
+			l.term = f.Uint
 		case idField:
 			next = lentTimer{id: int64(f.Uint)}
 		case clientField:

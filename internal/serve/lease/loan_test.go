@@ -129,7 +129,7 @@ func TestBorrowedTimerYieldsToARenewalThatTheLeaderHadNotApplied(t *testing.T) {
 			time.Sleep(time.Second)
 			l.lag(false)
 			time.Sleep(time.Second)
-			f.expectLeft(1, 58*time.Second)
+			f.expectLeft(1, 59*time.Second) // the leader's, which began a second late
 		})
 	})
 	t.Run("before the reply", func(t *testing.T) {

@@ -11,6 +11,7 @@
 //  3. Every lease in the file has a timer, or a rebuild is under way that will give it one.
 //     Otherwise an abandoned lease would never end.
 //  4. During a hold the clock stands still, and the state machine drops expiries too.
+//  5. Timers that may have missed a renewal are made longer before they end a lease, or are lent (assurance.go).
 //
 // README.md follows a keep-alive and an expiry step by step.
 package lease
@@ -66,6 +67,10 @@ type TimerOptions struct {
 	ChangeHold func(context.Context, state.Command) error
 	// Presence asks every replica. It may wait.
 	Presence func(context.Context) Presence
+	// Self returns this member's ID.
+	Self func() uint64
+	// Readmit ends the excuse of a member that asks for a loan, or refuses to.
+	Readmit func(member uint64) error
 	// Redials holds expiries back after an outage.
 	Redials *Redials
 	// AutoHold is how long to hold the leases when most machines fall silent. Zero never does.
@@ -88,13 +93,14 @@ type Timers struct {
 	present    Presence
 	askedAt    time.Time
 
-	mu      sync.Mutex
-	clock   clock
-	running table
-	rebuild *rebuild // nil unless one is under way
-	era     uint32   // counts the loans
-	hold    hold
-	former  formerConnections
+	mu        sync.Mutex
+	clock     clock
+	running   table
+	rebuild   *rebuild // nil unless one is under way
+	era       uint32   // counts the loans
+	hold      hold
+	assurance assurance
+	former    formerConnections
 }
 
 // A cutoff is a moment at which leases were due. Their renewals may have been
@@ -139,7 +145,12 @@ func (t *Timers) slowdown() int {
 }
 
 // Applied takes what a batch that the applier has just published means for leases.
-func (t *Timers) Applied(effects *state.Effects) {
+// Unless it is zero, led is the term of the batch's last entry, which this member leads.
+func (t *Timers) Applied(effects *state.Effects, led uint64) {
+	t.noteExcuses(effects.Excused)
+	if led != 0 {
+		t.takeOffice(led)
+	}
 	t.observePromises(effects.Promises) // first, so that a later grant of the same ID wins
 	t.Observe(effects.Leases)
 	if effects.Hold != nil {
@@ -182,6 +193,7 @@ func (t *Timers) Rebuild() {
 func (t *Timers) beginRebuild() {
 	t.running, t.former = table{}, formerConnections{}
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
+	t.assurance.lapses++
 	t.wake.Raise()
 }
 
@@ -416,6 +428,9 @@ func (t *Timers) dueAt(at time.Duration) dueTest {
 	}
 	return test
 }
+
+// Any reports whether any lease is being timed.
+func (t *Timers) Any() bool { return t.count() > 0 }
 
 func (t *Timers) count() int {
 	t.mu.Lock()

@@ -23,6 +23,9 @@ import (
 // lateness is the most that a lease outlives its TTL while there is a leader.
 const lateness = slack + checkInterval + time.Millisecond
 
+// self is the ID of a fixture's member.
+const self = 1
+
 // A fixture is Timers on a real store. Time is synctest's, so the limits are exact.
 type fixture struct {
 	*statetest.Store
@@ -45,6 +48,8 @@ func withTimers(t *testing.T, test func(*fixture)) {
 		redials := newRedials(f.Store, serving, &f.record)
 		f.timers = NewTimers(TimerOptions{
 			Redials:  redials,
+			Self:     func() uint64 { return self },
+			Readmit:  func(uint64) error { return nil },
 			Presence: func(context.Context) Presence { return f.attendance.Ping() },
 			Pin: func() *backend.View {
 				defer interrupt(&f.onPin, nil)
@@ -77,7 +82,7 @@ func withTimers(t *testing.T, test func(*fixture)) {
 			AutoHold: autoHold,
 			Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		})
-		f.Published = func(_ *backend.View, fx state.Effects) { f.timers.Applied(&fx) }
+		f.Published = func(_ *backend.View, fx state.Effects) { f.timers.Applied(&fx, 0) }
 		var running sync.WaitGroup
 		running.Go(func() { f.timers.Run(t.Context()) })
 		running.Go(func() { redials.Run(t.Context()) })

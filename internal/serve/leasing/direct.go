@@ -5,7 +5,8 @@ package leasing
 // So on slow disks the leader does that directly:
 //
 //  1. It restarts its own timers. That fails for a lease whose end it has already proposed.
-//  2. Every other member restarts its own. So whoever leads next counts a full TTL from now.
+//  2. Every other member restarts its own, unless the log has excused it (excuses.go).
+//     So whoever leads next counts a full TTL from now.
 //  3. A read round shows that it still leads, so no successor had proposed an end before step 2.
 //  4. It judges the keep-alives by the state that the round found, as the log would have.
 //
@@ -36,27 +37,33 @@ import (
 	"github.com/swapline/swapline/internal/wait"
 )
 
-var errChanged = errors.New("a lease or a right has changed meanwhile")
+var (
+	errChanged   = errors.New("a lease or a right has changed meanwhile")
+	errNotNeeded = errors.New("the log will do")
+)
 
 // Direct renews leases without the log, while most voters' disks are slow.
 type Direct struct {
-	store  *store.Store
-	peers  members.Peers
-	routes *route.Table
-	health *health.Judge
-	reads  *read.Reader
-	timers *lease.Timers // nil on a read replica
+	store     *store.Store
+	peers     members.Peers
+	routes    *route.Table
+	health    *health.Judge
+	reads     *read.Reader
+	migration Migration
+	excuses   *Excuses
+	// node and timers are nil on a read replica.
+	node   *raftnode.Node
+	timers *lease.Timers
 
-	// missedAt is when a member last failed to take part.
-	missedAt atomic.Pointer[time.Time]
-	renewed  prometheus.Counter
+	renewed prometheus.Counter
 }
 
-func newDirect(o Options) *Direct {
+func newDirect(o Options, excuses *Excuses) *Direct {
 	return &Direct{
 		store: o.Store, peers: o.Peers, routes: o.Routes, health: o.Health, reads: o.Reads,
+		migration: o.Migration, excuses: excuses, node: o.Node,
 		renewed: metric.In(o.Metrics).Counter("swapline_lease_direct_renewals_total",
-			"Keep-alives that this replica answered as leader without the log, since disks were slow."),
+			"Keep-alives that this replica answered without the log, since disks were slow."),
 	}
 }
 
@@ -64,43 +71,50 @@ func newDirect(o Options) *Direct {
 func (d *Direct) renew(
 	ctx context.Context, all []state.KeepAlive, commit func(context.Context) state.Result,
 ) state.Result {
-	if d.worthTrying() {
-		if result, err := d.try(ctx, all); err == nil {
-			return result
-		}
+	try := func(ctx context.Context) (state.Result, error) { return d.try(ctx, all) }
+	if result, err := try(ctx); err == nil {
+		return result
 	}
 	// The disks may turn out to be slow only now, and a stream's later answers would all wait behind these.
+	return race(ctx, slowSync, commit, try)
+}
+
+// race returns the result of usual, unless try has one first. That is repeated from the end of a head start.
+func race(
+	ctx context.Context, headStart time.Duration,
+	usual func(context.Context) state.Result, try func(context.Context) (state.Result, error),
+) state.Result {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var direct atomic.Pointer[state.Result]
-	beside := time.AfterFunc(slowSync, func() {
+	beside := time.AfterFunc(headStart, func() {
 		for ; ctx.Err() == nil; wait.Sleep(ctx, directPause) {
-			if !d.worthTrying() {
-				continue
-			}
-			if result, err := d.try(ctx, all); err == nil {
+			if result, err := try(ctx); err == nil {
 				direct.Store(&result)
 				cancel()
 			}
 		}
 	})
 	defer beside.Stop()
-	committed := commit(ctx)
-	if result := direct.Load(); result != nil {
-		return *result
+	result := usual(ctx)
+	if sooner := direct.Load(); sooner != nil {
+		return *sooner
 	}
-	return committed
+	return result
 }
 
-func (d *Direct) worthTrying() bool {
-	missedAt := d.missedAt.Load()
-	return d.health.LastingSyncTime() >= slowSync && (missedAt == nil || time.Since(*missedAt) > directRest)
-}
+func disksAreSlow(judge *health.Judge) bool { return judge.LastingSyncTime() >= slowSync }
 
 func (d *Direct) try(ctx context.Context, all []state.KeepAlive) (state.Result, error) {
+	if !disksAreSlow(d.health) {
+		return state.Result{}, errNotNeeded
+	}
 	way, leading := d.routes.Get()
-	if !way.Leading {
+	if !way.Leading || !d.timers.InOffice(way.Term) {
 		return state.Result{}, raftnode.ErrNotLeader
+	}
+	if _, worthAsking := d.excuses.needed(way.Term); !worthAsking {
+		return state.Result{}, errBehind
 	}
 	before, err := d.judge(all)
 	if err != nil {
@@ -110,19 +124,11 @@ func (d *Direct) try(ctx context.Context, all []state.KeepAlive) (state.Result, 
 	if err := d.store.Applier.Await(ctx, before.Index); err != nil {
 		return state.Result{}, err
 	}
-	var restarts []lease.Restart
-	for i, ttl := range before.TTLs {
-		if ttl > 0 {
-			restarts = append(restarts, lease.Restart{ID: all[i].ID, TTL: ttl, Client: all[i].Client})
-		}
-	}
+	restarts := restartsFor(all, before)
 	if err := d.timers.Restart(before.Index, restarts); err != nil {
 		return state.Result{}, err
 	}
 	if err := d.tellOthers(ctx, way.Term, before.Index, restarts); err != nil {
-		if ctx.Err() == nil {
-			d.missedAt.Store(new(time.Now()))
-		}
 		return state.Result{}, err
 	}
 	round := d.reads.AwaitRound(batch.Prompt)
@@ -140,32 +146,56 @@ func (d *Direct) try(ctx context.Context, all []state.KeepAlive) (state.Result, 
 	return after, nil
 }
 
+// restartsFor returns the restarts that a judgement of keep-alives calls for.
+func restartsFor(all []state.KeepAlive, judgement state.Result) (restarts []lease.Restart) {
+	for i, ttl := range judgement.TTLs {
+		if ttl > 0 {
+			restarts = append(restarts, lease.Restart{ID: all[i].ID, TTL: ttl, Client: all[i].Client})
+		}
+	}
+	return restarts
+}
+
 func (d *Direct) judge(all []state.KeepAlive) (state.Result, error) {
 	view := d.store.Backend.Pin()
 	defer view.Release()
 	return state.JudgeKeepAlives(view, all)
 }
 
-// tellOthers lists the members only now. One that joins later borrows timers that have been restarted.
+// tellOthers lists the members only now. One that joins or is readmitted later borrows timers that have been restarted.
 func (d *Direct) tellOthers(ctx context.Context, term, index uint64, restarts []lease.Restart) error {
 	request := schema.AppendInt(nil, int64(term))
 	request = schema.AppendInt(request, int64(index))
 	request = lease.AppendRestarts(request, restarts)
-	calls, ctx := errgroup.WithContext(ctx)
-	for _, member := range d.peers.Others() {
+	needed, worthAsking := d.excuses.needed(term)
+	if !worthAsking {
+		return errBehind
+	}
+	var calls errgroup.Group
+	for _, member := range needed {
 		calls.Go(func() error {
-			to := peer.Address{URL: member.PeerURLs[0], Member: member.ID}
-			ctx, cancel := context.WithTimeout(ctx, directTimeout+d.peers.Network.RoundTrip(to))
-			defer cancel()
-			_, err := d.peers.Network.Call(ctx, to, peer.CallRestartTimers, request)
+			_, err := d.call(ctx, member, peer.CallRestartTimers, request)
+			if err != nil && ctx.Err() == nil {
+				d.excuses.noteMiss(member.ID)
+			}
 			return err
 		})
 	}
 	return calls.Wait()
 }
 
+func (d *Direct) call(ctx context.Context, member state.Member, method peer.Method, request []byte) ([]byte, error) {
+	to := peer.Address{Member: member.ID}
+	if len(member.PeerURLs) > 0 {
+		to.URL = member.PeerURLs[0]
+	}
+	ctx, cancel := context.WithTimeout(ctx, directTimeout+d.peers.Network.RoundTrip(to))
+	defer cancel()
+	return d.peers.Network.Call(ctx, to, method, request)
+}
+
 // Serve answers [peer.CallRestartTimers].
-func (d *Direct) Serve(ctx context.Context, request []byte) ([]byte, error) {
+func (d *Direct) Serve(_ context.Context, request []byte) ([]byte, error) {
 	decoder := schema.Decoder{Rest: request}
 	term, index := decoder.Uint(), decoder.Uint()
 	restarts := lease.DecodeRestarts(&decoder)
@@ -179,11 +209,6 @@ func (d *Direct) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	if way, _ := d.routes.Get(); way.Term < term {
 		return nil, errBehind
 	}
-	// It must have the leases' timers.
-	ctx, cancel := context.WithTimeout(ctx, directTimeout)
-	defer cancel()
-	if err := d.store.Applier.Await(ctx, index); err != nil {
-		return nil, err
-	}
+	// It may be behind, as a successor is while it stands. A timer that it has yet to start will only run later.
 	return nil, d.timers.Restart(index, restarts)
 }

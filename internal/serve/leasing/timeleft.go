@@ -166,6 +166,11 @@ func (t *TimeLeft) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if t.timers != nil && t.store.Version() >= state.ExcusesSince {
+		if _, err := t.timers.Assured(); err != nil { // they could be far too short
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeLeftTimeout)
 	defer cancel()
 	times, err := t.own(ctx, q)

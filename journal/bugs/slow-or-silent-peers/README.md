@@ -36,7 +36,8 @@
 | [drain-beside-an-idle-hung-disk](drain-beside-an-idle-hung-disk.md) | `drain` called a stop safe beside a disk that had hung while idle | fixed |
 | [command-repeats-an-order-in-doubt](command-repeats-an-order-in-doubt.md) | `leases`, `quota` and `rate` sent an order again whose outcome was unknown | fixed |
 | [region-repeats-an-order-in-doubt](region-repeats-an-order-in-doubt.md) | `region` sent an order again whose outcome was unknown | fixed |
-| [stopping-a-leader-on-slow-disks](stopping-a-leader-on-slow-disks.md) | Stopping a leader on slow disks costs leases | open in part |
+| [stopping-a-leader-on-slow-disks](stopping-a-leader-on-slow-disks.md) | Stopping a leader on slow disks costs leases | fixed |
+| [slow-sync-while-a-member-is-down](slow-sync-while-a-member-is-down.md) | A slow sync cost leases while a member was down | open in part |
 | [fetch-waits-for-a-dead-leader](fetch-waits-for-a-dead-leader.md) | A voter waited 2 s for a file from a leader that had died | fixed |
 | [lagging-voter-wins-the-lead](lagging-voter-wins-the-lead.md) | A voter with a long backlog won the lead | fixed |
 | [hand-over-fails-on-slightly-slow-disks](hand-over-fails-on-slightly-slow-disks.md) | A hand-over failed on slightly slow disks | fixed |

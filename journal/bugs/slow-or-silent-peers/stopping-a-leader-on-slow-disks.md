@@ -1,6 +1,6 @@
 # Stopping a leader on slow disks costs leases
 
-**Status:** open in part.
+**Status:** fixed.
 
 **Found by** a model-run test of leases under faults.
 
@@ -26,6 +26,6 @@ Until the votes begin, leases are [renewed without the log](../../decisions/leas
 
 **A wrong turn.** At first the transfer went on only while the successor answered heartbeats. One that stands answers none, so it was abandoned as before, and the longer wait made the gap 9 s in place of 7.
 
-**Left.** The voters' sync and mark of their votes, and of the new leader's first entry, still take about six syncs with no renewal. A sync of what voters have heard of each other's disks is often in the way, and is one of the six.
+**A second fix.** The voters' sync and mark of their votes, and of the new leader's first entry, still took about six syncs with no renewal. Now [all members together renew leases](../../decisions/leases/renewals-without-every-member.md) meanwhile. A sync of what voters have heard of each other's disks is often in the way, and is one of the six.
 
-**Tests.** `TestLeadMovesOnSlowDisks` and `TestStoppingALeaderOnSlowDisksEndsNoLeaseOfSixteenSyncs`. `TestStoppingALeaderOnSlowDisksEndsNoLiveLease`, whose lease is ten syncs long, may still fail.
+**Tests.** `TestLeadMovesOnSlowDisks` and `TestStoppingALeaderOnSlowDisksEndsNoLeaseOfSixteenSyncs`. `TestStoppingALeaderOnSlowDisksEndsNoLiveLease` has a lease of ten syncs. `TestKeepAlivesWaitForNoSyncInARollingRestartOnSlowDisks` (simulator) failed without the second fix.

@@ -17,3 +17,4 @@ Renewals, the lease clock and keeping leases through trouble.
 | [starved-leader-hands-over](starved-leader-hands-over.md) | A starved leader hands over | replaced |
 | [expiring-in-a-stream](expiring-in-a-stream.md) | Ending leases as they run out | current |
 | [room-for-repeats](room-for-repeats.md) | Why a large fleet's keep-alives stayed late for 20 s after an outage | current |
+| [renewals-without-every-member](renewals-without-every-member.md) | Direct renewals need neither every member nor a leader | current |

@@ -37,6 +37,6 @@ A model-run tester found the second and third, which the first version lacked.
 
 Forty seeds of the simulator with slow disks, kills, pauses and partitions broke no promise. [On quick disks](../../bugs/shared-queues/polls-of-time-to-live-overwhelm-the-leader.md#cost) it costs a timer for each batch.
 
-**Left.** It needs a leader and every member, so it does nothing while a voter is down, or during the votes.
+**Left.** At first it needed a leader and every member. [Excuses, and renewals with no leader](renewals-without-every-member.md), came later.
 
 **Tests.** `TestSlowSyncsOfTheLogAndItsMarkEndNoLiveLease`, `TestRenewalWithoutTheLogHoldsUnderTheNextLeader`, `TestTimerIsRestartedWhileItsLeaseIsStampedButNotOnceItsEndIsProposed`.
