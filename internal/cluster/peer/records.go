@@ -18,6 +18,7 @@ const (
 // a packet of its own, and those cost more than the bytes. So the records of a large write are gathered.
 type recordSocket struct {
 	net.Conn
+	origin origin
 	source io.Reader
 
 	mu       sync.Mutex

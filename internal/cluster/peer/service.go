@@ -23,6 +23,7 @@ const (
 	Events   Service = 6 // history for the watchers of a replica that is behind
 
 	callingBack Service = 5 // served by this package, see callback.go
+	renewing    Service = 7 // the same, see renewal.go; release 6 lacks it
 )
 
 // Identity names a replica. A zero field is one that it does not know yet.

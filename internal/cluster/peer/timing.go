@@ -87,3 +87,10 @@ const (
 	// haltingMemory is how long a peer counts as halting.
 	haltingMemory = time.Minute
 )
+
+// For renewal.go.
+const (
+	// Certificates are shown again when half of their remaining time is left, but within these bounds.
+	leastRenewalNotice   = 250 * time.Millisecond
+	longestRenewalNotice = 5 * time.Minute
+)

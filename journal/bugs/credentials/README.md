@@ -36,3 +36,4 @@
 | [peer-tls-without-a-ca-is-open-in-silence](peer-tls-without-a-ca-is-open-in-silence.md) | A peer port with TLS and no CA gave the store to anyone, with no warning | fixed |
 | [expiring-authority-raises-no-alert](expiring-authority-raises-no-alert.md) | A CA that was about to expire raised no alert | fixed |
 | [blocked-machine-writes-under-its-common-name](blocked-machine-writes-under-its-common-name.md) | A blocked machine wrote under its common name, at a replica that did not read URIs | fixed |
+| [renewed-peer-certificates-depose-the-leader](renewed-peer-certificates-depose-the-leader.md) | Peer certificates that were renewed in time still cost elections | fixed |
