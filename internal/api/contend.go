@@ -58,13 +58,25 @@ func (s lockService) enter(ctx context.Context, name []byte, rewrite *pb.PutRequ
 	if err := s.requireCut(ctx, name); err != nil {
 		return contender{}, err
 	}
-	if rewrite.Lease == 0 {
-		granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
-		if err != nil {
-			return contender{}, err
-		}
-		rewrite.Lease = granted.ID
+	if rewrite.Lease != 0 {
+		return s.putKey(ctx, name, rewrite)
 	}
+	granted, err := s.leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
+	if err != nil {
+		return contender{}, err
+	}
+	rewrite.Lease = granted.ID
+	c, err := s.putKey(ctx, name, rewrite)
+	// The rights go by the key, which has the lease in its name. Nobody learns of that lease, and it counts against a cap.
+	if err != nil && status.Code(err) != codes.Unavailable {
+		lasting, cancel := s.pastCaller(ctx)
+		defer cancel()
+		_, _ = s.leases.LeaseRevoke(lasting, &pb.LeaseRevokeRequest{ID: granted.ID}) // or it runs out
+	}
+	return c, err
+}
+
+func (s lockService) putKey(ctx context.Context, name []byte, rewrite *pb.PutRequest) (contender, error) {
 	rewrite.Key = fmt.Appendf(nil, "%s/%x", name, rewrite.Lease)
 	began, err := s.confirmCaller(ctx, rewrite.Key)
 	if err != nil {

@@ -31,6 +31,8 @@ func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
 }
 
 // Like a machine without power, it refuses no connection.
+//
+// Promises: discovery-1.
 func TestASyncDuringAPauseLeavesAClientBothItsReadReplicas(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	other, paused := must(h.AddReadReplica()), must(h.AddReadReplica())
@@ -38,11 +40,30 @@ func TestASyncDuringAPauseLeavesAClientBothItsReadReplicas(t *testing.T) {
 	paused.Pause()
 	h.awaitListed(other, 1)
 	client := h.client(other)
-	var fault error
-	if h.expect("sync", client.Sync(h.ctx), nil); len(client.Endpoints()) != 2 {
-		fault = fmt.Errorf("after a sync, the client has %v", client.Endpoints())
+	h.expect("sync", client.Sync(h.ctx), nil)
+	if len(client.Endpoints()) != 2 {
+		t.Fatalf("after a sync, the client has %v", client.Endpoints())
 	}
-	knownbug.Fails(t, fault)
+	paused.Resume()
+	h.awaitListed(paused, 2)
+	other.Kill()
+	must(client.Get(h.ctx, "k"))
+}
+
+// The replica that is cut off is left out, since it would take the calls of clients that name no port.
+func TestASyncDuringACutLeavesAClientAWayBack(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Proxy: true})
+	other, cut := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(other, 2)
+	h.Partition(cluster.BlackHole, cut)
+	h.awaitListed(other, 1)
+	client := h.client(other)
+	h.expect("sync", client.Sync(h.ctx), nil)
+	var fault error
+	if len(client.Endpoints()) != 2 {
+		fault = fmt.Errorf("after a sync, the client has only %v", client.Endpoints())
+	}
+	knownbug.FailsAtTimes(t, fault)
 }
 
 // startCutOffFallback returns a client that has synced after one of two read replicas was restarted behind a cut.
@@ -54,6 +75,18 @@ func startCutOffFallback(t *testing.T) (harness, *clientv3.Client) {
 	h.awaitListed(other, 1)
 	h.Partition(cluster.BlackHole, cut)
 	h.expect("start", cut.Start(), nil)
+	h.awaitCut(cut)
+	client := h.client(other)
+	h.expect("sync", client.Sync(h.ctx), nil)
+	return h, client
+}
+
+func asFallback(n *cluster.Node) string {
+	port := strings.LastIndex(n.ClientURL, ":") + 1
+	return n.ClientURL[:port] + "0" + n.ClientURL[port:]
+}
+
+func (h harness) awaitCut(cut *cluster.Node) {
 	h.expect("notice the cut", cluster.Poll(h.ctx, func() error {
 		_, err := pb.NewClusterClient(cut.Conn()).MemberList(clientv3.WithRequireLeader(h.ctx), new(pb.MemberListRequest))
 		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
@@ -61,9 +94,6 @@ func startCutOffFallback(t *testing.T) (harness, *clientv3.Client) {
 		}
 		return nil
 	}), nil)
-	client := h.client(other)
-	h.expect("sync", client.Sync(h.ctx), nil)
-	return h, client
 }
 
 func TestAFallbackThatHasCaughtUpAnswersSerializableReadsInAnOutage(t *testing.T) {
@@ -71,11 +101,26 @@ func TestAFallbackThatHasCaughtUpAnswersSerializableReadsInAnOutage(t *testing.T
 	fallback := must(h.AddReadReplica())
 	h.expect("catch up", fallback.WaitHealthy(h.ctx), nil)
 	h.Node(0).Kill()
-	port := strings.LastIndex(fallback.ClientURL, ":") + 1
-	address := fallback.ClientURL[:port] + "0" + fallback.ClientURL[port:]
-	client := h.clientWith(clientv3.Config{Endpoints: []string{address}, MaxUnaryRetries: 1})
+	client := h.clientWith(clientv3.Config{Endpoints: []string{asFallback(fallback)}, MaxUnaryRetries: 1})
 	for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) { // for it to notice
 		h.expect("read", second(client.Get(h.ctx, "k", clientv3.WithSerializable())), nil)
+		txn := client.Txn(h.ctx).Then(clientv3.OpGet("k", clientv3.WithSerializable()))
+		h.expect("read in a transaction", second(txn.Commit()), nil)
+	}
+}
+
+func TestAFallbackThatHasCaughtUpTakesNoWriteOnceItIsCutOff(t *testing.T) {
+	h := start(t, cluster.Options{Size: 1, Proxy: true})
+	other, cut := must(h.AddReadReplica()), must(h.AddReadReplica())
+	h.awaitListed(cut, 2)
+	h.expect("catch up", cut.WaitHealthy(h.ctx), nil)
+	h.Partition(cluster.BlackHole, cut)
+	h.awaitCut(cut)
+	client := h.clientWith(clientv3.Config{Endpoints: []string{other.ClientURL, asFallback(cut)}})
+	put, absent := clientv3.OpPut("k", "v"), clientv3.Compare(clientv3.Version("k"), "=", 0)
+	for began := time.Now(); time.Since(began) < 2*time.Second; {
+		h.expect("a simple transaction", second(client.Txn(h.ctx).If(absent).Then(put).Commit()), nil)
+		h.expect("a nested one", second(client.Txn(h.ctx).Then(clientv3.OpTxn(nil, []clientv3.Op{put}, nil)).Commit()), nil)
 	}
 }
 

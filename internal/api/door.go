@@ -113,8 +113,9 @@ func (s *server) check(call *rpc.Stream) error {
 	}
 	verdict := s.replica.Verdict()
 	unled := verdict.ForCall(health.AfterLogin) == health.Redirect
-	if unled && verdict.Reason == health.Partitioned && cameToFallback(call) { // whoever named this replica could not know
-		if call.Method() != pb.KV_Range_FullMethodName || !s.reads.CaughtUp() { // it may be serializable
+	if atCutOffFallback(verdict, call) {
+		mayBeSerializable := call.Method() == pb.KV_Range_FullMethodName || call.Method() == pb.KV_Txn_FullMethodName
+		if !mayBeSerializable || !s.reads.CaughtUp() {
 			return call.GiveBack()
 		}
 	}

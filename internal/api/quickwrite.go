@@ -17,7 +17,7 @@ import (
 // decoded. encode returns nil for any other, an invalid one too, and that goes to the method's usual handler.
 func (s *server) quickWrite(encode func(state.Credential, []byte) state.Command) rpc.InlineHandler {
 	return func(call *rpc.Stream, encoded []byte) bool {
-		if !s.namesQuickly(call) {
+		if !s.namesQuickly(call) || atCutOffFallback(s.replica.Verdict(), call) {
 			return false
 		}
 		if s.tokens.Unsure(tokenOf(call)) || s.replica.Migration().Active() || !s.limits.AdmitSimple(len(encoded)) {

@@ -84,3 +84,10 @@ func (s *Stream) GiveBack() error {
 	}
 	return c.server.opts.NotTaken
 }
+
+// GiveBackLater is GiveBack for a handler, whose call must have had no effect.
+func (s *Stream) GiveBackLater() error {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	return s.GiveBack()
+}

@@ -61,9 +61,10 @@ func drawFor(host string, cards []Card, count int) []Card {
 	return cards[:min(len(cards), count)]
 }
 
-// Fallbacks returns the other read replicas that are starting or have lately stopped or crashed, if [Census.Endpoints]
-// has found just one in the whole cluster. A client that kept just that one could not ask again once it is restarted
-// in its turn. One that is unfit or silent for another reason is no fallback: it may take calls that it cannot serve.
+// Fallbacks returns the other read replicas that are starting, or have lately stopped or gone silent, if
+// [Census.Endpoints] has found just one in the whole cluster. A client that kept just that one could not ask again once
+// it is restarted in its turn. One that is unfit or cut off, but still answers at its client port, is no fallback:
+// it may take calls that it cannot serve.
 func (c *Census) Fallbacks(endpoints []Card) (fallbacks []Card) {
 	if len(endpoints) != 1 {
 		return nil

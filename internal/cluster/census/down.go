@@ -5,22 +5,22 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// knocker tells replicas that have crashed from those that are paused or cut off, which still take connections from clients.
+// knocker tells replicas that are down, dark or paused from those that are cut off, which still answer clients.
 type knocker struct {
 	mu   wait.Mutex
 	at   time.Time
 	down []Card
 }
 
-// findDown returns those whose machines refuse connections at all of their client URLs.
+// findDown returns those that answer at none of their client URLs.
 func (k *knocker) findDown(silent []Card) []Card {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -35,7 +35,7 @@ func (k *knocker) findDown(silent []Card) []Card {
 	open := make([]bool, len(silent))
 	for i, card := range silent {
 		knocking.Go(func() {
-			open[i] = slices.ContainsFunc(card.ClientURLs, func(address string) bool { return !refuses(ctx, address) })
+			open[i] = slices.ContainsFunc(card.ClientURLs, func(address string) bool { return mayAnswer(ctx, address) })
 		})
 	}
 	knocking.Wait()
@@ -48,14 +48,21 @@ func (k *knocker) findDown(silent []Card) []Card {
 	return k.down
 }
 
-func refuses(ctx context.Context, address string) bool {
+// mayAnswer hangs up its half of a connection. The machine of a paused process takes that, but only a running one
+// closes.
+func mayAnswer(ctx context.Context, address string) bool {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
-		return false
+		return true
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", u.Host)
-	if err == nil {
-		_ = conn.Close() // nothing was sent
+	if err != nil {
+		return false
 	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+	defer conn.Close()
+	deadline, _ := ctx.Deadline()
+	if err = errors.Join(conn.SetDeadline(deadline), conn.(*net.TCPConn).CloseWrite()); err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	return !errors.Is(err, os.ErrDeadlineExceeded)
 }

@@ -4,8 +4,8 @@ package peer
 // to a new connection would need code in every service, and to the peer a second raft link looks like a second process.
 // So the connection stays, and its ends show each other their new certificates on a short one beside it.
 //
-// The dialler names the old connection by its TLS channel binding (RFC 5705), which only the two ends know. From then on
-// each end judges the old connection by the certificate of the short one.
+// The dialler names the old connection by its TLS channel binding (RFC 5705), which only the two ends know. From then
+// on each end judges the old connection by the certificate of the short one.
 
 import (
 	"context"
@@ -117,7 +117,8 @@ func (c *credential) schedule() {
 
 func (c *credential) renew(ctx context.Context, url string) {
 	n := c.conn.network
-	s, err := n.open(ctx, []string{url}, nil, hello{Service: renewing, From: n.options.Identity(), To: c.conn.Remote.Member})
+	opening := hello{Service: renewing, From: n.options.Identity(), To: c.conn.Remote.Member}
+	s, err := n.open(ctx, []string{url}, nil, opening)
 	if err == nil {
 		defer s.Close()
 		err = n.handshake(ctx, s.Conn, func() error {

@@ -54,7 +54,9 @@ func (c certified) use(t *testing.T, next certstest.Pair) {
 const certificateLife = 6 * time.Minute
 
 // withCertified has a story start with one connection. The certificate of one end is short, and the other's is not.
-func withCertified(t *testing.T, short Identity, story func(ca certstest.Pair, list string, c certified, ends [2]*Conn)) {
+func withCertified(
+	t *testing.T, short Identity, story func(ca certstest.Pair, list string, c certified, ends [2]*Conn),
+) {
 	synctest.Test(t, func(t *testing.T) {
 		ca, sockets := certstest.Authority(t, "ca"), pipes{dialled: make(chan net.Conn, 8), closed: make(chan struct{})}
 		logger, list, all := slog.New(slog.DiscardHandler), ca.Revoke(t), map[Identity]certified{}

@@ -188,11 +188,14 @@ func TestEndpointSyncAtAReadReplicaFindsTheReadReplicasOfItsZone(t *testing.T) {
 	expect(s.Node(6).ClientURL, otherZone)
 	s.Node(5).Pause()
 	client.SetEndpoints(s.Node(3).ClientURL, s.Node(6).ClientURL)
-	crashed := s.Node(3).ClientURL
-	port := strings.LastIndex(crashed, ":") + 1
-	expect(s.Node(6).ClientURL, crashed[:port]+"0"+crashed[port:]) // as a fallback
+	fallback := func(n int) string {
+		url := s.Node(n).ClientURL
+		port := strings.LastIndex(url, ":") + 1
+		return url[:port] + "0" + url[port:]
+	}
+	expect(s.Node(6).ClientURL, fallback(3), fallback(4), fallback(5))
 
-	for range 10 { // none goes to the fallback
+	for range 10 { // none goes to a fallback
 		_, err := client.Put(s.within(requestTimeout), "k", "v")
 		s.must(err)
 	}

@@ -51,9 +51,10 @@
 | [upstreams-restart-forgets-a-spare](upstreams-restart-forgets-a-spare.md) | An upstream's restart made a stopped read replica no spare | fixed |
 | [rolling-restart-fails-stm-with-a-new-token](rolling-restart-fails-stm-with-a-new-token.md) | A rolling restart failed some calls of a Go client that had just logged in | fixed |
 | [etcdctl-watch-ends-when-one-link-is-cut](etcdctl-watch-ends-when-one-link-is-cut.md) | `etcdctl watch` ends when its replica loses the link to the leader | not a bug |
-| [healthy-spare-refuses-serializable-reads](healthy-spare-refuses-serializable-reads.md) | A spare that had caught up refused serializable reads in an outage | fixed for Range |
+| [healthy-spare-refuses-serializable-reads](healthy-spare-refuses-serializable-reads.md) | A spare that had caught up refused serializable reads in an outage | fixed |
 | [denied-keep-alive-costs-other-leases](denied-keep-alive-costs-other-leases.md) | One lease that a Go client might not renew cost it its others | fixed |
 | [an-open-watch-keeps-its-token](an-open-watch-keeps-its-token.md) | A client that only watched lost its token, and then its watches | fixed |
 | [half-closed-watch-streams-never-end](half-closed-watch-streams-never-end.md) | Watch streams that were closed as jetcd closes them never ended | fixed |
 | [short-outage-silences-etcd3gw-for-good](short-outage-silences-etcd3gw-for-good.md) | Four seconds without a majority silenced etcd3gw's watches for good | fixed |
 | [python-watch-gets-a-response-with-no-event](python-watch-gets-a-response-with-no-event.md) | python-etcd3 took unasked progress for a change of its key | fixed |
+| [denied-lock-leaves-a-lease](denied-lock-leaves-a-lease.md) | A denied Lock left a lease | fixed |

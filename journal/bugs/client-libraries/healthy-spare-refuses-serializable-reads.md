@@ -1,6 +1,6 @@
 # A spare that had caught up refused serializable reads in an outage
 
-**Status:** fixed for Range. No release had it.
+**Status:** fixed. No release had it.
 
 **Found by** a model-run test of [an earlier fix](cut-off-spare-took-calls.md).
 
@@ -11,6 +11,7 @@
 **Fix.** One that has caught up since its start takes Range calls.
 
 **Cost.** A client can get stale serializable reads from a replica whose firewall makes it pass for crashed.
-Transactions are still handed back, even serializable ones: the choice is made before a request is read, and writes must not go to such a replica.
 
-**Test.** `TestASpareThatHasCaughtUpAnswersSerializableReadsInAnOutage`.
+**Transactions** were at first all handed back, since the choice was made before a request was read. It is now made once the request is decoded, and only serializable ones stay.
+
+**Test.** `TestAFallbackThatHasCaughtUpAnswersSerializableReadsInAnOutage` failed without either fix. `TestAFallbackThatHasCaughtUpTakesNoWriteOnceItIsCutOff` guards the writes.
