@@ -25,7 +25,7 @@ func (n *node) setRule(kind auth.RuleKind, role, text, permission string) {
 }
 
 // nodeWithFleet has the role fleet, whose holders may write under /s/NAME/.
-func nodeWithFleet(t *testing.T, patterns ...string) *node {
+func nodeWithFleet(t testing.TB, patterns ...string) *node {
 	n := newNodeAt(t, compat.Sixth)
 	n.enableAuth()
 	n.do(&pb.AuthRoleAddRequest{Name: "fleet"})

@@ -22,10 +22,11 @@ type derived interface {
 	size() int
 }
 
-// sources are a user, unless that is empty, and roles.
+// sources are a user, unless that is empty, roles, and perhaps the whole list of rules.
 type sources struct {
-	user  string
-	roles []string
+	user   string
+	roles  []string
+	policy bool
 }
 
 // An epochCache remembers derived values. An entry is right for any view of any file with the epoch that

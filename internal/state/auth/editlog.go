@@ -17,6 +17,8 @@ type editLog struct {
 	last   epoch
 	// changed has the place of each subject's last change, by its hash. Two that collide only seem to change more often.
 	changed map[uint64]int
+	// prefixes has the lengths of the prefixes among them.
+	prefixes []int
 }
 
 var edits editLog
@@ -29,7 +31,7 @@ func (l *editLog) add(before, after epoch, subjects []Subject) {
 		return
 	}
 	if l.places == nil || before != l.last || len(l.places) > keptEdits {
-		l.places, l.changed = map[epoch]int{before: 0}, map[uint64]int{}
+		l.places, l.changed, l.prefixes = map[epoch]int{before: 0}, map[uint64]int{}, nil
 	}
 	if slices.Contains(subjects, Subject{}) {
 		clear(l.places)
@@ -39,6 +41,9 @@ func (l *editLog) add(before, after epoch, subjects []Subject) {
 	l.places[after], l.last = place, after
 	for _, s := range subjects {
 		l.changed[maphash.Comparable(cacheSeed, s)] = place
+		if s.Prefix && !slices.Contains(l.prefixes, len(s.Name)) {
+			l.prefixes = append(l.prefixes, len(s.Name))
+		}
 	}
 }
 
@@ -51,7 +56,13 @@ func (l *editLog) spare(s sources, from, to epoch) bool {
 		return false
 	}
 	changed := func(s Subject) bool { return l.changed[maphash.Comparable(cacheSeed, s)] > first }
-	if s.user != "" && changed(Subject{Name: s.user}) {
+	prefixChanged := func(length int) bool {
+		return length <= len(s.user) && changed(Subject{Name: s.user[:length], Prefix: true})
+	}
+	if s.user != "" && (changed(Subject{Name: s.user}) || slices.ContainsFunc(l.prefixes, prefixChanged)) {
+		return false
+	}
+	if s.policy && changed(Subject{Policy: true}) {
 		return false
 	}
 	return !slices.ContainsFunc(s.roles, func(role string) bool { return changed(Subject{Name: role, Role: true}) })

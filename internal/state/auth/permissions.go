@@ -10,6 +10,10 @@ import (
 type Subject struct {
 	Name string
 	Role bool
+
+	// These two are only for the caches. With Prefix it is all the names that start with Name, and with Policy the
+	// list of rules.
+	Prefix, Policy bool
 }
 
 // Permissions are what one caller may do in one state, for checks that are repeated

@@ -36,8 +36,7 @@ func errCrossed(by Rule) error {
 // A policy is the rules of all roles, in order.
 type policy []Rule
 
-// sources are none, since each change of the policy is a change for everybody.
-func (policy) sources() sources { return sources{} }
+func (policy) sources() sources { return sources{policy: true} }
 func (policy) size() int        { return 0 }
 
 func loadPolicy(r backend.Reader) (all policy, _ error) {
@@ -167,7 +166,7 @@ func ChangeRule(b *backend.Batch, c Command) (changed bool, recheck []Subject, _
 	}
 	a.revision++
 	a.commit(c)
-	return true, a.recheck, nil
+	return true, slices.Concat(a.recheck, a.unbound), nil
 }
 
 func (a *edit) changeBlock(change RuleChange) error {
@@ -214,15 +213,29 @@ func (a *edit) changePolicy(change RuleChange) error {
 		rules = slices.Insert(rules, place, change.Rule)
 	}
 	a.putPolicy(rules)
-	if found { // a rule that is new takes no right away
+	a.widened = append(a.widened, change.concerns())
+	switch {
+	case !found: // a rule that is new takes no right away
+	case change.Kind == Names:
+		a.unbound = append(a.unbound, Subject{Name: change.Role, Role: true})
+	default:
 		a.narrowed(change.Role)
 	}
 	return nil
 }
 
-// putPolicy leaves it to its caller to name the role whose holders may have lost a right.
+// concerns covers all whose rights depend on a rule of a role.
+func (r Rule) concerns() Subject {
+	if r.Kind != Names {
+		return Subject{Name: r.Role, Role: true}
+	}
+	start, _, isPattern := strings.Cut(r.Text, "*")
+	return Subject{Name: start, Prefix: isPattern}
+}
+
+// putPolicy leaves it to its caller to name those whose rights may have changed.
 func (a *edit) putPolicy(rules policy) {
-	a.changed, a.widened = true, append(a.widened, Subject{})
+	a.changed, a.widened = true, append(a.widened, Subject{Policy: true})
 	if len(rules) == 0 {
 		a.batch.Delete(schema.MetaBucket, policyKey)
 		return

@@ -77,7 +77,9 @@ type edit struct {
 	batch   *backend.Batch
 	changed bool
 	recheck []Subject
-	widened []Subject // the roles that were stored, which may now allow more
+	widened []Subject // the roles that were stored, which may now allow more, and the names that a rule could concern
+	// unbound are the roles that have lost a pattern. Their holders are checked again, but only those that fit it change.
+	unbound []Subject
 }
 
 // A Command is what the log holds of a request of the Auth API.

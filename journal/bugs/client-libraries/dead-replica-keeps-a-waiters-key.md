@@ -16,4 +16,8 @@ The leader deletes a key that has been the oldest for 10 s while all of its call
 **Cost.** Two more log entries for a call that waits, of which one delays the handover. A waiter whose replica is cut off for 10 s of its turn loses its place, and [fails](displaced-call-wrote-its-key-again.md).
 A replica that dies between a commit and its next step, whether that is the reply or the note that the call waits, leaves an unknown outcome, as for any write.
 
+**Weighed again.** Release 4 promised that a waiter keeps its place, and this cost breaks that, so it is a [known issue](../../../docs/known-issues.md#a-waiter-whose-replica-is-cut-off-in-its-turn-loses-its-place).
+From the majority's side, a waiter behind a cut and one that has hung up there look the same, and both leases may be renewed elsewhere. Keeping the one holds the lock for the other. Nothing was built.
+`TestAWaiterKeepsItsPlaceThoughItsReplicaIsCutOffInItsTurn` is expected to fail.
+
 **Tests.** `TestAWaiterThatLeftAReplicaWhichThenDiedHoldsNothing`, `TestAWaiterWhoseTurnLapsedInACutWritesNoKeyAgain`, `TestATurnLapsesOnlyIfEveryCallStillWaits`.

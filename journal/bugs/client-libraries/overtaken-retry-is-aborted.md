@@ -18,3 +18,5 @@ Using the ping below version 5: no turn lapses there, so two calls that both end
 **Cost.** One round trip to the client for a repeated call. One that ends before that leaves the key to the earlier call.
 
 **Tests.** `TestARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt` failed without the fix. `TestBelowVersion5ARetryKeepsItsPlaceWhenItsFirstCallArrivesAfterIt` is expected to fail.
+
+**Weighed again,** by reading: keep the key while any call with that lease waits. That is "never displacing" for the gateway and proxies, where a first call on a dark link would then hold the lock until its lease ends. `Aborted` is the lesser harm.

@@ -26,3 +26,5 @@ See `TestNoLeaseEndsWhileKeepAlivesWaitForARevocationList`, and the expected fai
 
 **Tests.** `TestARevocationLeavesMostOfItsTimeForReadingTheList` failed without the first fix. `TestRevocationInAHugeListStopsCallsInTimeOnAStarvedReplica`, `TestConnectionsAreHeldUntilALateListHasClosedTheRevoked`,
 `TestAHeldCallIsTakenUpOnlyIfItsConnectionIsKept`, `TestAHeldStreamIsSentNothing` and `TestPeersAreNotHeardWhileARevocationListIsLate` failed without the second.
+
+**Weighed again,** by reading: hold calls, but answer open keep-alive streams. Until the list is read, the revoked holder looks like any other. So it would renew its lease for as long as the list is late, where the manual promises that it gets nothing after about 2 s. That promise stays, and nothing was built.

@@ -27,3 +27,4 @@
 | [polls-of-time-to-live-overwhelm-the-leader](polls-of-time-to-live-overwhelm-the-leader.md) | Polls of TimeToLive cost other clients their leases | fixed |
 | [change-of-a-rule-holds-up-every-watch](change-of-a-rule-holds-up-every-watch.md) | A change to one role's rule held up every user's watches, for seconds | fixed |
 | [slow-rack-holds-up-a-distant-watcher](slow-rack-holds-up-a-distant-watcher.md) | Watchers behind one slow link hold a distant watcher to their own pace | open |
+| [binding-makes-keep-alives-late](binding-makes-keep-alives-late.md) | A loop of `access bind` made keep-alives late | fixed |

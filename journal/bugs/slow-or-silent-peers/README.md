@@ -47,3 +47,4 @@
 | [stopping-leader-is-elected-again](stopping-leader-is-elected-again.md) | A leader that was stopping was elected again | fixed |
 | [failing-spare-is-chosen-for-ever](failing-spare-is-chosen-for-ever.md) | A spare that could not take a place was chosen again and again | fixed |
 | [spare-with-a-hung-disk-blocks-the-other-spares](spare-with-a-hung-disk-blocks-the-other-spares.md) | A spare whose disk hung as a learner blocked every other spare | fixed |
+| [deposed-leader-that-swaps](deposed-leader-that-swaps.md) | A deposed leader that swaps leaves its own write unknown | open |
