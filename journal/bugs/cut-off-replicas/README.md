@@ -36,3 +36,4 @@
 | [short-lease-lost-behind-two-endpoints](short-lease-lost-behind-two-endpoints.md) | A lease of 3 s is lost when two of its endpoints are cut off | open |
 | [own-client-returns-to-a-cut-off-replica](own-client-returns-to-a-cut-off-replica.md) | Swapline's client took its watches back to a replica that was cut off | fixed |
 | [watchers-wait-for-a-leader-out-of-reach](watchers-wait-for-a-leader-out-of-reach.md) | Watchers waited for a leader that their voter could not reach | fixed |
+| [close-outages-add-up](close-outages-add-up.md) | Outages that keep coming add up their grace periods | open |
