@@ -31,8 +31,6 @@ func TestASyncAfterACrashLeavesAClientBothItsReadReplicas(t *testing.T) {
 }
 
 // Like a machine without power, it refuses no connection.
-//
-// Promises: discovery-1.
 func TestASyncDuringAPauseLeavesAClientBothItsReadReplicas(t *testing.T) {
 	h := start(t, cluster.Options{Size: 1})
 	other, paused := must(h.AddReadReplica()), must(h.AddReadReplica())

@@ -50,7 +50,7 @@ func (s kvService) DeleteRange(ctx context.Context, request *pb.DeleteRangeReque
 // precheckTxn treats a transaction that only reads like a Range: it does not wait for a doubtful token.
 func (s *server) precheckTxn(ctx context.Context, request *pb.TxnRequest) error {
 	call := rpc.StreamOf(ctx)
-	if atCutOffFallback(s.replica.Verdict(), call) && !(state.ReadOnly(request) && state.Serializable(request)) {
+	if atCutOffFallback(s.replica.Verdict(), call) && (!state.ReadOnly(request) || !state.Serializable(request)) {
 		return call.GiveBackLater()
 	}
 	if !state.ReadOnly(request) {

@@ -94,7 +94,7 @@ func withCertified(
 	})
 }
 
-// Promises: security-2, access-3.
+// Promises: access-3.
 func TestAConnectionLastsWhileEitherEndRenewsItsCertificateAndNoLonger(t *testing.T) {
 	for _, short := range []Identity{alice, bob} {
 		withCertified(t, short, func(ca certstest.Pair, _ string, c certified, ends [2]*Conn) {
