@@ -271,6 +271,9 @@ func (h *handle) use(op func()) error {
 }
 
 func (h *handle) ReadAt(p []byte, offset int64) (n int, err error) {
+	if slow := h.machine.disk.logReadTime.Load(); slow > 0 && filepath.Base(filepath.Dir(h.path)) == "log" {
+		time.Sleep(time.Duration(slow))
+	}
 	if err = h.use(func() { n = h.inode.cached.readAt(p, offset) }); err == nil && n < len(p) {
 		err = io.EOF
 	}
