@@ -50,14 +50,15 @@ func (e *elections) peerStands(id, term uint64) {
 	}
 }
 
-// hearCandidate takes a request for a vote. Only a hand-over's makes a voter leave a leader that it hears.
-// If that candidate's log is behind, the cluster has lost its leader for nothing, and only the loser would know.
+// hearCandidate takes a request for a vote. Only a hand-over's has a context, which makes a voter leave a leader that
+// it hears. If that candidate's log is behind, the cluster has lost its leader for nothing, and only the loser would
+// know.
 func (e *elections) hearCandidate(m *raftpb.Message) {
 	n := e.node
 	before := n.raft.BasicStatus()
 	n.step(m)
 	after := n.raft.BasicStatus()
-	if before.Lead == raft.None || after.GetTerm() == before.GetTerm() {
+	if len(m.GetContext()) == 0 || after.GetTerm() == before.GetTerm() {
 		return
 	}
 	n.Succession.attempts.note(m.GetFrom(), n.ElectionTimeout)

@@ -24,3 +24,6 @@ A leader that looked for emptied voters, and stepped down at once, could save mo
 
 **Tests.** `TestAnElectionWhoseVotesAreLostWithALinkIsTriedAgainSoon` and `TestALeaderThatStandsAgainLeadsNoMore` failed without the fixes.
 `TestWritesReturnInASecondThoughAnElectionTakesTwoRounds` and `TestWritesReturnInASecondAfterARebootBesideAnEmptiedVoter` are expected to fail.
+
+**Looked at again.** In three staged failovers of 1.0 to 1.3 s, noticing the silence took 0.3 to 0.5 s and the first write 0.17 s. Two had a single round. Having voters stand in the order of their logs would save only refused pre-votes, so it was not built.
+Seeds 30932 and 1006 passed 30 runs each, which is too few to show a fault of one run in 450.

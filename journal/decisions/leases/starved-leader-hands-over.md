@@ -22,3 +22,6 @@ It watches for 200 ms (`leasing/starvation.go`). For the next 30 s it waives its
 **Left.** Holders whose own endpoint is starved gain nothing, nor does a cluster whose voters all are. The waiver of priority was not tested by itself.
 
 **Test.** `TestManyShortLeasesOutlastALeaderThatHardlyRuns`.
+
+**Weighed again,** by reading. Renewing directly when the applier is late gains nothing: that way ends in a read round, which waits for the same applier, and it judges each keep-alive twice.
+Comparing how late the voters' timers fire would ask whether the successor is better off. But under a fleet's load the leader is always the busiest voter, so the lead could go round again. It needs runs at full size, and was not built.
