@@ -71,6 +71,8 @@ func main() {
 	command, err := parser.Parse(config.Respell(parser.Model, arguments))
 	if err == nil {
 		err = command.Run()
+	} else {
+		reserveForMistyped(ctx, arguments)
 	}
 	if err != nil && arguments[0] == "serve" {
 		time.AfterFunc(lastWords, func() { os.Exit(1) })

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"filippo.io/age"
+
+	"github.com/swapline/swapline/internal/node/archive"
 )
 
 const keysPrefix = "0-keys-"
@@ -30,14 +32,28 @@ func keysName(keys []age.Recipient) string {
 	return fmt.Sprintf("%s%x", keysPrefix, digest[:8])
 }
 
-// claimKeys fails if the bucket's names are of other keys. A prefix that names none, as release 6 left it, gets these.
-func (s *Shipper) claimKeys(ctx context.Context, names []string) error {
-	own := keysName(s.Keys)
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, keysPrefix) && name != own }) {
+// claim fails if the bucket's names are of another cluster or of other keys. Otherwise it adds those that say
+// whose the prefix is. One that has none, as release 6 left it, is taken to have these keys.
+func (s *Shipper) claim(ctx context.Context, found *archive.Copy, names []string) error {
+	tenure, err := found.Claim(ctx, s.From)
+	if err != nil {
+		return err
+	}
+	keys := keysName(s.Keys)
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, keysPrefix) && name != keys }) {
 		return errOtherKeys
 	}
-	if slices.Contains(names, own) {
-		return nil
+	for _, name := range []string{keys, tenure.Claim} {
+		if slices.Contains(names, name) {
+			continue
+		}
+		if err := s.To.Put(ctx, name, strings.NewReader(""), 0, s.Keys); err != nil {
+			return err
+		}
 	}
-	return s.To.Put(ctx, own, strings.NewReader(""), 0, s.Keys)
+	if tenure.Shared != nil {
+		s.failures.Inc()
+		s.Logger.Error("no time can be restored while two clusters ship to one prefix", "error", tenure.Shared)
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -12,6 +13,7 @@ import (
 
 	"filippo.io/age"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/swapline/swapline/internal/node/archive"
 )
@@ -97,16 +99,62 @@ func TestAClusterGoesOnFromOneThatHadStopped(t *testing.T) {
 	})
 }
 
-func TestTheLaterClusterGivesWayIfItBeganWhileTheFirstsShipperWasDown(t *testing.T) {
+// The later one may be a rehearsal, or the real store while the first was only cut off.
+func TestBothShipIfAClusterBeganWhileOnlyTheFirstsShipperWasDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newScene(t)
+		stop := first.begin()
+		idle(time.Minute, first)
+		stop()
+		second := first.beside()
+		second.begin()
+		idle(5*time.Minute, first, second)
+		first.start()
+		idle(2*reviewInterval, first, second)
+		for _, s := range []*scene{first, second} {
+			s.wantShipping(true)
+			if testutil.ToFloat64(s.failures) == 0 {
+				t.Errorf("cluster %d does not complain", s.cluster)
+			}
+		}
+	})
+}
+
+func TestAClusterThatReturnsDoesNotOustItsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost := newScene(t)
+		stop := lost.begin()
+		idle(time.Minute, lost)
+		stop()
+		time.Sleep(10 * time.Second)
+		restored := lost.beside()
+		restored.begin()
+		idle(5*time.Minute, restored)
+		lost.start()
+		idle(2*reviewInterval, lost, restored)
+		restored.wantShipping(true)
+		lost.wantShipping(false)
+	})
+}
+
+func TestPruningGivesNoRehearsalThePrefix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		production := newScene(t)
-		stop := production.begin()
+		production.begin()
 		idle(time.Minute, production)
-		stop()
 		drill := production.beside()
-		drill.begin()
+		shipped := []string{drill.changes(), drill.base()} // by release 6
+		for _, name := range shipped {
+			production.must(production.bucket.Put(t.Context(), name, nil, 0, nil))
+		}
+		drill.start()
 		idle(5*time.Minute, production, drill)
-		production.start()
+		production.base()
+		for _, name := range production.bucket.files() {
+			if name < shipped[0] {
+				production.must(errors.Join(os.Remove(production.path(name)), production.bucket.Delete(t.Context(), name)))
+			}
+		}
 		idle(2*reviewInterval, production, drill)
 		production.wantShipping(true)
 		drill.wantShipping(false)

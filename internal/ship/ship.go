@@ -75,6 +75,7 @@ type Shipper struct {
 	failures   prometheus.Counter
 	sent       prometheus.Counter
 	complaints rate.Sometimes
+	waiting    rate.Sometimes
 
 	// Bases and deletions take long, so they run beside the changes.
 	background sync.WaitGroup
@@ -128,7 +129,9 @@ func (s *Shipper) Run(ctx context.Context) {
 }
 
 func (s *Shipper) complain(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil {
+	if errors.Is(err, archive.ErrTooSoon) {
+		s.waiting.Do(func() { s.Logger.Info("waiting to ship", "reason", err) })
+	} else if err != nil && ctx.Err() == nil {
 		s.failures.Inc()
 		s.complaints.Do(func() { s.Logger.Error("cannot ship the archive, and will keep trying", "error", err) })
 	}
@@ -234,11 +237,7 @@ func (s *Shipper) review(ctx context.Context) error {
 		return err
 	}
 	found := archive.NewCopy(names)
-	err = found.RequireOwnPlace(ctx, s.From)
-	if err == nil {
-		err = s.claimKeys(ctx, names)
-	}
-	if err != nil {
+	if err := s.claim(ctx, found, names); err != nil {
 		s.copy = nil
 		return err
 	}

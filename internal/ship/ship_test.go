@@ -26,8 +26,8 @@ import (
 type fakeBucket struct {
 	mu    sync.Mutex
 	names []string
-	// keys has the names that say which keys the others have.
-	keys []string
+	// claims has the names that say whose the prefix is.
+	claims []string
 	// refused is a part of each name that it will not take, or empty.
 	refused string
 }
@@ -35,7 +35,7 @@ type fakeBucket struct {
 func (b *fakeBucket) Names(context.Context) ([]string, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.Concat(b.keys, b.names), nil
+	return slices.Concat(b.claims, b.names), nil
 }
 
 func (b *fakeBucket) Put(_ context.Context, name string, _ io.Reader, _ int64, _ []age.Recipient) error {
@@ -44,8 +44,8 @@ func (b *fakeBucket) Put(_ context.Context, name string, _ io.Reader, _ int64, _
 	if b.refused != "" && strings.Contains(name, b.refused) {
 		return errors.New("an outage")
 	}
-	if strings.HasPrefix(name, keysPrefix) {
-		b.keys = append(b.keys, name)
+	if name != archive.HeadName && strings.HasPrefix(name, "0-") {
+		b.claims = append(b.claims, name)
 	} else if name != archive.HeadName {
 		b.names = append(b.names, name)
 	}

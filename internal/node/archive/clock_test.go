@@ -245,3 +245,36 @@ func TestNamesAndTheLagOutlastAClockThatWasAhead(t *testing.T) {
 		t.Errorf("once the clock is right, a file ends at %v", end)
 	}
 }
+
+// The clock is right again by the time that the file is named.
+//
+// Promises: restore-10.
+func TestATimeGivesItsOwnStateOrNoneAfterAStepThatOnlyAPointShows(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		dir, files := fixture(t)
+		rewrite(t, dir, files[3], files[3].end.Time, wrong)
+		for i, want := range map[int]string{2: "3: a=1 b=2", 3: "5: a=3"} {
+			got, err := restore(t, dir, Target{time: files[i].end.Time.Add(time.Millisecond)}.String())
+			if got != want && !strings.Contains(fmt.Sprint(err), "clock was set back") {
+				t.Errorf("with a point that is off by %v, got %q and %v, want %q", wrong, got, err, want)
+			}
+		}
+		if got, err := restore(t, dir, Target{time: files[6].end.Time}.String()); got != "18: a=4" {
+			t.Errorf("a later time gave %q and %v", got, err)
+		}
+	}
+}
+
+func TestARollbackOfTheDirectoryAtARestorePutsNoTimeInDoubt(t *testing.T) {
+	s := newScript()
+	for range 2 {
+		s.newEra()
+		s.run(time.Minute)
+	}
+	s.last = file{cluster: 2, owner: s.last.owner, era: 1, end: Point{Revision: s.now.UnixMicro()}}
+	s.newEra()
+	s.run(time.Minute)
+	if doubts := s.listed().allDoubts(); len(doubts) > 0 {
+		t.Errorf("the clock was right, yet %v are in doubt", doubts)
+	}
+}

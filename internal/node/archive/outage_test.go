@@ -15,8 +15,9 @@ import (
 	"github.com/swapline/swapline/internal/node/backup"
 )
 
-// rewrite replaces a file with one that has the same entries and another date, with or without its points.
-func rewrite(t *testing.T, dir string, f file, date time.Time, points bool) {
+// rewrite replaces a file with one that has the same entries and another date.
+// It keeps the points only if it is told how far to move them.
+func rewrite(t *testing.T, dir string, f file, date time.Time, points ...time.Duration) {
 	content, err := readChanges(dir, f)
 	must(t, errors.Join(err, os.Remove(filepath.Join(dir, f.name()))))
 	data := appendHeader(nil, content.start)
@@ -24,7 +25,8 @@ func rewrite(t *testing.T, dir string, f file, date time.Time, points bool) {
 		for _, e := range s.entries {
 			data = appendEntry(data, e)
 		}
-		if s.noted && points {
+		if s.noted && len(points) > 0 {
+			s.point.Time = s.point.Time.Add(points[0])
 			data = appendPoint(data, s.point)
 		}
 	}
@@ -36,7 +38,7 @@ func rewrite(t *testing.T, dir string, f file, date time.Time, points bool) {
 func TestABacklogIsNotDatedBeforeItsWrites(t *testing.T) {
 	dir, files := fixture(t)
 	for i, f := range files[3:5] {
-		rewrite(t, dir, f, files[2].end.Time.Add(time.Duration(i+1)*time.Millisecond), false)
+		rewrite(t, dir, f, files[2].end.Time.Add(time.Duration(i+1)*time.Millisecond))
 	}
 	made := files[4].end.Time
 	none := func(Point) bool { return false }

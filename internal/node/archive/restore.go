@@ -94,12 +94,12 @@ func (p *replay) choose(ctx context.Context, t Target) (err error) {
 // indexAt returns the index of the last point that is no later than the target.
 func (p *replay) indexAt(ctx context.Context, t Target) (uint64, error) {
 	base := p.chain[0].end.Index
-	for _, f := range slices.Backward(p.chain[1:]) {
+	for i, f := range slices.Backward(p.chain[1:]) {
 		content, err := p.changes(ctx, f)
 		if err != nil {
 			return 0, err
 		}
-		if err := content.requireSoundTime(f, t.time); err != nil {
+		if err := content.requireSoundTime(p.chain, i+1, t.time); err != nil {
 			return 0, err
 		}
 		for _, s := range slices.Backward(content.stretches) {

@@ -2,69 +2,164 @@ package archive
 
 // A copy's place belongs to one cluster at a time. With two, such as a store and a rehearsal of its restore, no
 // time names one state, and the head is that of whichever wrote last.
+//
+// Files are pruned, so they cannot say who was there first. A claim does: an empty file that stays, whose name has a
+// turn, a cluster and when that began. The highest turn holds the place.
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 )
 
-// dates are those of the first and the last of some files.
-type dates struct{ first, last file }
+const claimFormat = "0-claim-%d-%x-%d"
 
-func (c catalog) datesByCluster() map[uint64]dates {
-	all := map[uint64]dates{}
-	for _, f := range c {
-		known, ok := all[f.cluster]
-		if !ok || f.end.Time.Before(known.first.end.Time) {
-			known.first = f
-		}
-		if !ok || f.end.Time.After(known.last.end.Time) {
-			known.last = f
-		}
-		all[f.cluster] = known
-	}
-	return all
+// ErrTooSoon is no refusal yet. It ends within a minute.
+var ErrTooSoon = errors.New("another cluster shipped to this prefix under a minute ago, and may still be running")
+
+type claim struct {
+	turn    int
+	cluster uint64
+	began   time.Time
 }
 
-// RequireOwnPlace fails if the directory's cluster would share the copy's place with one that was there first.
+func (c claim) name() string { return fmt.Sprintf(claimFormat, c.turn, c.cluster, c.began.UnixMilli()) }
+
+// holders returns the claims of the highest turn. There are several if nothing could decide between their clusters.
+func (c *Copy) holders() (highest []claim) {
+	for name := range c.has {
+		var found claim
+		var began int64
+		if name[0] != claimFormat[0] {
+			continue
+		} else if _, err := fmt.Sscanf(name, claimFormat, &found.turn, &found.cluster, &began); err != nil {
+			continue
+		}
+		found.began = time.UnixMilli(began)
+		if len(highest) == 0 || found.turn > highest[0].turn {
+			highest = []claim{found}
+		} else if found.turn == highest[0].turn {
+			highest = append(highest, found)
+		}
+	}
+	return highest
+}
+
+// A Tenure is a cluster's right to add to a copy.
+type Tenure struct {
+	// Claim must be in the copy before any other file, as an empty one.
+	Claim string
+	// Shared is set while another cluster adds to it too.
+	Shared error
+}
+
+// Claim fails if the copy's place is another cluster's than the directory's.
 // A cluster may follow one that had stopped before it began, as after a restore.
-func (c *Copy) RequireOwnPlace(ctx context.Context, dir Dir) error {
+func (c *Copy) Claim(ctx context.Context, dir Dir) (Tenure, error) {
 	h, err := readHead(ctx, dir)
 	if err != nil {
-		return err
+		return Tenure{}, err
 	}
 	names, err := dir.Names(ctx)
 	if err != nil {
-		return err
+		return Tenure{}, err
 	}
-	local, cluster := catalogOf(names), h.newest.cluster
-	there := catalogOf(slices.Collect(maps.Keys(c.has))).datesByCluster()
-	ours, begun := there[cluster]
-	began := local.datesByCluster()[cluster].first.end.Time
-	for other, theirs := range there {
-		ended := theirs.last.end.Time
-		switch {
-		case other == cluster || slices.Contains(local, theirs.last): // this directory has gone on from that one
-		case !begun && ended.After(began), begun && theirs.outranks(ours):
-			return fmt.Errorf("cluster %x has shipped to this prefix while cluster %x ran, last %s: give each its own prefix",
-				other, cluster, theirs.last.name())
-		case !begun && time.Since(ended) < currentFor: // an idle store would not have shown yet that it still runs
-			return fmt.Errorf("cluster %x shipped to this prefix under a minute ago: waiting to see that it has stopped", other)
+	there := catalogOf(slices.Collect(maps.Keys(c.has)))
+	rivals := rivalry{newest: h.newest, local: catalogOf(names), there: there, holders: c.holders()}
+	own, err := rivals.claim()
+	if err != nil {
+		return Tenure{}, err
+	}
+	c.cluster = own.cluster
+	return Tenure{own.name(), rivals.requireAlone()}, nil
+}
+
+// Admits reports whether [Copy.Claim] has passed a backlog's cluster. A directory goes on to another after a restore.
+func (c *Copy) Admits(b Backlog) bool { return b.head.newest.cluster == c.cluster }
+
+// A rivalry is what a directory and its copy show of the clusters that want the place.
+type rivalry struct {
+	newest       file // of the directory
+	local, there catalog
+	holders      []claim
+}
+
+func (r rivalry) isOwn(f file) bool { return f.cluster == r.newest.cluster }
+
+func (r rivalry) claim() (claim, error) {
+	if i := slices.IndexFunc(r.holders, func(c claim) bool { return c.cluster == r.newest.cluster }); i >= 0 {
+		return r.holders[i], nil
+	}
+	files := slices.Concat(r.there, r.local, catalog{r.newest}).without(func(f file) bool { return !r.isOwn(f) })
+	own := claim{cluster: r.newest.cluster, began: slices.MinFunc(files, byDate).end.Time}
+	shipped := slices.ContainsFunc(r.there, r.isOwn)
+	if len(r.holders) == 0 && shipped { // by release 6, which claimed nothing
+		return own, nil
+	}
+	if len(r.holders) > 0 {
+		own.turn = r.holders[0].turn
+	}
+	refusal := r.requireOthersStopped(own.began)
+	if refusal == nil {
+		own.turn++
+	} else if !shipped || !files.ranAt(r.holders[0].began) {
+		return own, refusal
+	}
+	// Otherwise the holder came in while only this cluster's shipper was down. Either may be the real store. So both
+	// ship: neither loses its backups, and a restore refuses the times that they share.
+	return own, nil
+}
+
+func byDate(a, b file) int { return a.end.Time.Compare(b.end.Time) }
+
+// ranAt reports whether there are files from just before a time and from just after it.
+func (c catalog) ranAt(when time.Time) bool {
+	within := func(from time.Time) bool {
+		return slices.ContainsFunc(c, func(f file) bool {
+			return f.end.Time.After(from) && f.end.Time.Sub(from) < currentFor
+		})
+	}
+	return within(when.Add(-currentFor)) && within(when)
+}
+
+// othersLast returns the last file of any other cluster, but for those that this directory has gone on from.
+func (r rivalry) othersLast() (last file, ok bool) {
+	lasts := map[uint64]file{}
+	for _, f := range r.there {
+		if !r.isOwn(f) && byDate(f, lasts[f.cluster]) > 0 {
+			lasts[f.cluster] = f
 		}
 	}
-	c.cluster = cluster
+	others := catalog(slices.Collect(maps.Values(lasts))).without(func(f file) bool { return slices.Contains(r.local, f) })
+	if len(others) == 0 {
+		return last, false
+	}
+	return slices.MaxFunc(others, byDate), true
+}
+
+func (r rivalry) requireOthersStopped(began time.Time) error {
+	switch last, ok := r.othersLast(); {
+	case ok && last.end.Time.After(began):
+		return r.sharedWith(last)
+	case ok && time.Since(last.end.Time) < currentFor: // an idle store would not have shown yet that it still runs
+		return ErrTooSoon
+	}
 	return nil
 }
 
-// Admits reports whether [Copy.RequireOwnPlace] has passed a backlog's cluster.
-// A directory goes on to another after a restore.
-func (c *Copy) Admits(b Backlog) bool { return b.head.newest.cluster == c.cluster }
+// requireAlone fails if another cluster has added a file since about this one's last.
+func (r rivalry) requireAlone() error {
+	own, shipped := r.there.last(r.isOwn)
+	if last, ok := r.othersLast(); ok && shipped && own.end.Time.Sub(last.end.Time) < currentFor {
+		return r.sharedWith(last)
+	}
+	return nil
+}
 
-// outranks reports whether a cluster was there before another, and was still at work when that last wrote.
-func (d dates) outranks(other dates) bool {
-	return d.first.end.Time.Before(other.first.end.Time) && d.last.end.Time.After(other.first.end.Time) &&
-		other.last.end.Time.Sub(d.last.end.Time) < currentFor
+func (r rivalry) sharedWith(last file) error {
+	return fmt.Errorf("cluster %x has shipped to this prefix while cluster %x ran, last %s: give each its own prefix",
+		last.cluster, r.newest.cluster, last.name())
 }

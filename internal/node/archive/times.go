@@ -111,7 +111,10 @@ func (c catalog) ends() (first, last map[eraID]file) {
 // ledTo reports whether an era that ended with one file surely came before an era that began with another.
 // The numbers alone do not show that, since a directory that was rolled back counts its eras again.
 func ledTo(last, first file) bool {
-	return last.predates(first) && (last.cluster != first.cluster || last.end.Index <= first.end.Index)
+	if last.cluster != first.cluster {
+		return last.predates(first) && last.end.Revision <= first.end.Revision
+	}
+	return last.predates(first) && last.end.Index <= first.end.Index
 }
 
 // doubts returns the times that an era cannot answer for.
@@ -201,17 +204,28 @@ func (c chain) lastBy(when time.Time) file {
 	return cmp.Or(last, c[0])
 }
 
-// requireSoundTime is for a clock that was set back within one file, which no name shows.
-func (c *changes) requireSoundTime(f file, when time.Time) error {
+// requireSoundTime is for a step of the clock that was over before a file was named, which only a point shows.
+// The file is a link of the chain for that time, but not its base.
+func (c *changes) requireSoundTime(links chain, link int, when time.Time) error {
 	var readings []time.Time
+	if link > 1 {
+		readings = append(readings, links[link-1].end.Time)
+	}
 	for _, s := range c.stretches {
 		if s.noted {
 			readings = append(readings, s.point.Time)
 		}
 	}
+	// A name may be earlier than its points, if the replica had lost touch. It then only adds a millisecond to the last.
+	if named := links[link].end.Time; !slices.ContainsFunc(readings, named.Before) {
+		readings = append(readings, named)
+	}
+	if last := len(links) - 1; link < last && links[last].end.Time.Sub(links[last-1].end.Time) > pointInterval {
+		readings = append(readings, links[last].end.Time)
+	}
 	for _, doubt := range doubtsIn(readings) {
 		if doubt.has(when) {
-			return doubt.refusal(f)
+			return doubt.refusal(links[link])
 		}
 	}
 	return nil

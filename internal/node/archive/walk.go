@@ -165,6 +165,7 @@ func (l *Leg) run(ctx context.Context) error {
 func (l *Leg) Replay(ctx context.Context, take func(entries []apply.Entry, seen time.Time) error) error {
 	r := l.reading
 	r.progress.begin("replaying", len(l.chain)-1)
+	var before time.Time
 	for f := range r.load(ctx, l.chain[1:]) {
 		if f.fault == nil {
 			follows, err := f.follows(l.Backend)
@@ -180,10 +181,14 @@ func (l *Leg) Replay(ctx context.Context, take func(entries []apply.Entry, seen 
 			break
 		}
 		for _, s := range f.stretches {
+			if setBack(before, s.point.Time) { // the clock was behind for a moment, and the name is no earlier than the truth
+				s.point.Time = f.end.Time
+			}
 			if err := l.replayStretch(s, take); err != nil {
 				return err
 			}
 		}
+		before = f.end.Time
 		if f.end.Time.After(l.reached.Time) {
 			l.reached.Time = f.end.Time
 		}

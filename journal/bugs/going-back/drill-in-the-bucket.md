@@ -9,12 +9,15 @@
 **Cause.** Only a revision was checked for being in two eras. The shipper never looked at whose files were there, and the chart had one value for the source and the target.
 
 **Fix.** A time that two eras cover is refused, with a file's name for each. A restore prints its cluster, and `history` fails if its list mixes two that ran together. The chart has `restore.bucket`.
-The shipper refuses a prefix to which another cluster has shipped since its own began (`archive/rival.go`). If both already have files there, the later one gives way.
+The shipper refuses a prefix to which another cluster has shipped since its own began (`archive/rival.go`). An empty object, `0-claim-TURN-CLUSTER-TIME`, says who holds the prefix.
+If a cluster came in while only the holder's shipper was down, nothing says which is the real store. Both then ship and complain, and their shared times are refused.
+
+**A try that failed.** At first the cluster with the earlier first file won. A model-run test of that fix showed two ways to stop production: pruning made a rehearsal the earlier one, and a lost site that booted again ousted its successor.
 
 **Options that lost.** To refuse only while the other cluster is active would let a rehearsal take over just when production is lost. To refuse any other cluster's files would stop the shipping after every real restore.
 
-**What is left.** The shipper reads only names, so it goes by their dates. A rehearsal that starts while production's shipper is down ships until that returns, and for up to ten minutes more. Those times are then refused.
+**What is left.** The shipper reads only names, so it goes by their dates. A rehearsal that starts while production's shipper is down is taken for its successor until that returns.
 
 **Cost.** A cluster with a new directory waits until the last one's files are a minute old.
 
-**Tests.** `TestATimeThatTwoClustersCoverIsRefused`, `TestAClusterShipsNothingToAPrefixThatAnotherIsUsing`, `TestTheLaterClusterGivesWayIfItBeganWhileTheFirstsShipperWasDown`, and for the other side `TestAClusterGoesOnFromOneThatHadStopped`.
+**Tests.** `TestATimeThatTwoClustersCoverIsRefused`, `TestAClusterShipsNothingToAPrefixThatAnotherIsUsing`, `TestBothShipIfAClusterBeganWhileOnlyTheFirstsShipperWasDown`, `TestAClusterThatReturnsDoesNotOustItsSuccessor`, `TestPruningGivesNoRehearsalThePrefix`, and for the other side `TestAClusterGoesOnFromOneThatHadStopped`.
