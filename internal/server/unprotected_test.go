@@ -15,19 +15,21 @@ import (
 func TestUnprotectedListenerIsWarnedOfOnce(t *testing.T) {
 	const warning = "neither mutual TLS nor authentication"
 	for name, c := range map[string]struct {
-		flag      string // which also listens on the wildcard
-		tls, auth bool
-		warnings  int
+		flag              string // which also listens on the wildcard
+		tls, mutual, auth bool
+		warnings          int
 	}{
 		"loopback":                    {},
 		"clients":                     {flag: "--listen-client-urls", warnings: 1},
 		"peers":                       {flag: "--listen-peer-urls", warnings: 1},
-		"clients under TLS":           {flag: "--listen-client-urls", tls: true},
+		"clients under TLS":           {flag: "--listen-client-urls", tls: true, warnings: 1},
+		"clients under mutual TLS":    {flag: "--listen-client-urls", tls: true, mutual: true},
 		"clients with authentication": {flag: "--listen-client-urls", auth: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			servers, ctx := clustertest.Start(t, cluster.Options{Size: 1, TLS: c.tls}), testContext(t)
+			servers := clustertest.Start(t, cluster.Options{Size: 1, TLS: c.tls, MutualTLS: c.mutual})
+			ctx := testContext(t)
 			n := servers.Node(0)
 			if c.auth {
 				check(t, enableAuth(ctx, clustertest.Client(t, clientv3.Config{Endpoints: servers.Endpoints()})))

@@ -10,4 +10,4 @@
 
 **Cost.** A cluster with such settings must add the peers' CA before it upgrades.
 
-**Test:** `TestAPeerPortMayNotBeAWayRoundClientsCertificates`.
+**Test:** `TestAPeerPortMayNotBeAWayRoundClientsCertificates`. `TestUnprotectedListenerIsWarnedOfOnce` had required silence for TLS with no CA, and now requires it only for mutual TLS.
