@@ -71,3 +71,36 @@ func TestASuccessorTakesOverAndFencesTheFirstAgent(t *testing.T) {
 		t.Errorf("the second agent ended with %v", err)
 	}
 }
+
+// This is the agent's report, as one makes it that was paused past its lease.
+func TestAStaleReportIsFenced(t *testing.T) {
+	own := newClient(t, clustertest.Start(t, cluster.Options{Size: 1, TLS: true, MutualTLS: true}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	const key = "/status/web"
+	stale, err := own.Register(ctx, client.RegisterOptions{TTL: leaseTTL, Keys: map[string]string{key: "starting"}})
+	must(err)
+	defer stale.Close()
+	got, err := own.Get(ctx, key)
+	must(err)
+	_, err = own.Revoke(ctx, clientv3.LeaseID(got.Kvs[0].Lease))
+	must(err)
+	successor, err := own.Register(ctx, client.RegisterOptions{TTL: leaseTTL, Keys: map[string]string{key: "successor"}})
+	must(err)
+	defer successor.Close()
+
+	if err := stale.Put(ctx, key, "stale"); !errors.Is(err, client.ErrLeaseLost) {
+		t.Errorf("a stale report gave %v", err)
+	}
+	got, err = own.Get(ctx, key)
+	must(err)
+	if value := string(got.Kvs[0].Value); value != "successor" {
+		t.Errorf("the report is %q", value)
+	}
+}

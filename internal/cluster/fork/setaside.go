@@ -30,8 +30,8 @@ type setAsideSide struct {
 }
 
 // ReadSetAside reads the disks that were set aside, and tries again for as long as the system fails that.
-// It comes before Run, and before any request for a place or a feed. It fails only if ctx ends.
-func (e *Examiner) ReadSetAside(ctx context.Context) error {
+// It comes before Run, and before any request for a place or a feed. It reports false if ctx ends first.
+func (e *Examiner) ReadSetAside(ctx context.Context) bool {
 	reminders := rate.Sometimes{Interval: reminderInterval}
 	sides, err := e.readAll()
 	for ; err != nil; sides, err = e.readAll() {
@@ -40,7 +40,7 @@ func (e *Examiner) ReadSetAside(ctx context.Context) error {
 		e.Store.SetScrutiny(store.Unreadable)
 		reminders.Do(func() { e.Logger.Error("refusing clients", "reason", reason) })
 		if !wait.Sleep(ctx, rereadInterval) {
-			return context.Cause(ctx)
+			return false
 		}
 	}
 	e.former.Store(&sides)
@@ -50,7 +50,7 @@ func (e *Examiner) ReadSetAside(ctx context.Context) error {
 	} else {
 		e.Store.SetScrutiny(store.Compared)
 	}
-	return nil
+	return true
 }
 
 func (e *Examiner) readAll() (sides []setAsideSide, _ error) {

@@ -50,6 +50,28 @@ func (i *installation) runTask(values string) {
 	i.finishJobs()
 }
 
+// validate has the API server refuse any unknown field, and anything that it would warn of.
+func (i *installation) validate(values string) {
+	cmd := i.kubectl("create --dry-run=server --validate=strict --warnings-as-errors -f -")
+	cmd.Stdin = strings.NewReader(i.expect("kind:", i.helm("template", values)))
+	i.expect("created", cmd)
+}
+
+// checkCounters requires a counter on each voter's own volume for those.
+func (i *installation) checkCounters(voters int) {
+	i.check(cluster.Poll(i.ctx, func() error {
+		kept, err := filepath.Glob(filepath.Join(i.otherDevice, "*", "*", "*.counter"))
+		volumes := map[string]bool{}
+		for _, path := range kept {
+			volumes[filepath.Dir(path)] = true
+		}
+		if len(volumes) != voters {
+			return errors.Join(err, fmt.Errorf("the counters' volumes hold %v", kept))
+		}
+		return nil
+	}))
+}
+
 func (i *installation) finishJobs() {
 	i.expect("met", i.kubectl("wait --for condition=complete --timeout 5m jobs --all"))
 	i.expect("deleted", i.kubectl("delete jobs --all"))
@@ -100,12 +122,15 @@ func TestTheChartOnKubernetes(t *testing.T) {
 		i.giveCertificates()
 		i.giveBucket()
 		i.values += " --set readReplicas.count=1"
+		i.validate("--set task=init")
+		i.validate("--set spares.count=1")
 		i.runTask("--set task=init")
 		i.expect("deployed", i.helm("install", ""))
 		everyPod := append(voterPods(5), "swapline-reader-0", "swapline-archiver-0")
 		i.awaitServing(everyPod...)
 		i.put("swapline-reader-0", "before the rollout")
 		i.checkZones()
+		i.checkCounters(5)
 		i.refused("one member at a time", i.helm("upgrade", "--set voters.count=3"))
 		i.refused("would delete every replica", i.helm("upgrade", "--set task=init"))
 

@@ -26,6 +26,12 @@ func TestDeletingOneKeyBehindManyDeletedOnesIsNoJob(t *testing.T) {
 		s.succeeds(client.Txn(ctx).Then(puts...).Commit())
 	}
 	s.succeeds(client.Delete(ctx, "queue/", clientv3.WithPrefix()))
+	s.put(n, "queue/unflushed", "")
+	deletion, err := client.Delete(ctx, "queue/", clientv3.WithPrefix()) // which may be a job, but must be right
+	s.must(err)
+	if deletion.Deleted != 1 {
+		t.Errorf("%d keys were deleted behind those that are not flushed", deletion.Deleted)
+	}
 	s.flushed(n) // only the file's index can pass over deleted keys
 	s.put(n, "queue/last", "")
 	lastIndex := func() uint64 {

@@ -21,6 +21,7 @@
 | [reply-dropped-for-a-larger-one](reply-dropped-for-a-larger-one.md) | A write's reply was dropped for a larger one | replaced |
 | [reply-waits-for-its-own-requests-memory](reply-waits-for-its-own-requests-memory.md) | A reply waited for its own request's memory | fixed |
 | [slow-gateway-reader-refuses-other-lists](slow-gateway-reader-refuses-other-lists.md) | A slow reader of a large list in JSON had others' lists refused | fixed |
+| [slow-lists-lose-their-state-after-a-minute](slow-lists-lose-their-state-after-a-minute.md) | Lists that a compaction passes as they begin fail after a minute | open |
 | [slow-reader-cut-by-others-large-reads](slow-reader-cut-by-others-large-reads.md) | Two clients' sorted lists disconnected a third | fixed |
 | [slow-sorted-list-refuses-all-others](slow-sorted-list-refuses-all-others.md) | One slow reader of a sorted list had all others refused | fixed |
 | [stream-requests-escape-the-memory-budget](stream-requests-escape-the-memory-budget.md) | Streams' requests were charged to nobody | fixed |
