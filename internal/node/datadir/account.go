@@ -32,7 +32,7 @@ type Account struct {
 	// Cluster is the identity's, or without an identity the storage file's, which is FileCluster.
 	Cluster, FileCluster uint64
 	// Histories has that of the storage file with the log that follows it,
-	// and that of the log's end if damage has parted it from those.
+	// and those of the log's first and last runs if damage has parted them from those.
 	Histories []epoch.History
 	// These are the storage file's, or as much as the identity knows of it.
 	Members  []state.Member
@@ -67,14 +67,14 @@ func (d Disk) Account() (a Account, err error) {
 	if !hasIdentity {
 		a.Cluster = a.FileCluster
 	}
-	run, err := raftlog.LastRun(d.Log())
+	runs, err := raftlog.Runs(d.Log())
 	if err == nil {
-		err = a.takeLog(d, history, run)
+		err = a.takeLog(d, history, runs)
 	}
 	if refused(err) {
 		return Account{}, err
 	}
-	if run.Last > run.After.Index { // the log then stands in for the file, whose last entries it has
+	if slices.ContainsFunc(runs, hasEntries) { // the log then stands in for the file, whose last entries it has
 		fileErr = nil
 	}
 	a.Unknown = errors.Join(a.Unknown, unlessMissing(fileErr), err)
@@ -100,22 +100,32 @@ func (a *Account) takeFile(image *backend.Image) (epoch.History, error) {
 	return history, nil
 }
 
-// takeLog sets the histories, from that of the file and the last run of the log.
-func (a *Account) takeLog(d Disk, history epoch.History, run raftlog.Run) (err error) {
+func hasEntries(run raftlog.Run) bool { return run.Last > run.After.Index }
+
+// takeLog sets the histories, from that of the file and the first and last runs of the log.
+// Whatever has gone on from the last run has gone on from those between.
+func (a *Account) takeLog(d Disk, history epoch.History, runs []raftlog.Run) (err error) {
+	first, last := runs[0], runs[len(runs)-1]
 	if history.Last == 0 || a.Identity.OtherThan(a.FileCluster) {
 		history = epoch.History{}
 	} else {
-		if history, err = d.withLog(a.Identity, a.FileCluster, history, run); err != nil {
+		if history, err = d.withLog(a.Identity, a.FileCluster, history, last); err != nil {
 			return err
 		}
 		a.Histories = append(a.Histories, history)
 	}
-	if run.Last <= history.Last || history.Last == 0 && run.Last == run.After.Index {
-		return nil
-	}
-	end, err := d.historyOf(run, history.Newest(), a.Identity.provenance().Epoch)
-	if err == nil {
-		a.Histories = append(a.Histories, end)
+	for _, run := range []raftlog.Run{first, last} {
+		covered := run.Last <= history.Last && run.Committed <= history.Committed
+		if covered || history.Last == 0 && run.Begins && !hasEntries(run) {
+			continue
+		}
+		var own epoch.History
+		own, err = d.historyOf(run, history.Newest(), a.Identity.provenance().Epoch)
+		if refused(err) {
+			return err
+		} else if err == nil {
+			history, a.Histories = own, append(a.Histories, own)
+		}
 	}
 	return err
 }

@@ -26,6 +26,8 @@ func quarantine(t *testing.T, withProvenance bool) (*datadir.Dir, epoch.History)
 		old.Append([]*raftpb.Entry{entry}, &raftpb.HardState{Term: entry.Term, Commit: &index})
 		storetest.Must(t, old.Log.Sync())
 	}
+	old.Log.SetNote([]byte(`{"last":{}}`)) // in a frame with no entry
+	storetest.Must(t, old.Log.Sync())
 	if withProvenance {
 		old.Recall(nil)
 	}
@@ -62,17 +64,25 @@ func TestADamagedDiskIsDeletedOnlyIfTheRestShowsItToBeSuperseded(t *testing.T) {
 		pattern      string
 		some         string
 		noProvenance bool
+		noFile       bool
 		// The cluster's history has another leader from this index on, if it is not zero.
 		forkedAt uint64
 		kept     int
 	}{
-		"the file, in its own history":                 {pattern: "state/*"},
-		"the file, in another history":                 {pattern: "state/*", forkedAt: 5, kept: 1},
-		"the file, and nothing has the log's epoch":    {pattern: "state/*", noProvenance: true, kept: 1},
-		"amid the log, in its own history":             {pattern: "log/*.log", some: "1004"},
-		"amid the log, and the fork comes after it":    {pattern: "log/*.log", some: "1004", forkedAt: 7, kept: 1},
-		"the log's last entry":                         {pattern: "log/*.log", some: "1009", kept: 1},
-		"the identity, which may have said to keep it": {pattern: "identity.json", kept: 1},
+		"the file, in its own history":  {pattern: "state/*"},
+		"the file, in another history":  {pattern: "state/*", forkedAt: 5, kept: 1},
+		"the file, with no epoch":       {pattern: "state/*", noProvenance: true, kept: 1},
+		"amid the log":                  {pattern: "log/*.log", some: "1004"},
+		"amid the log, before the fork": {pattern: "log/*.log", some: "1004", forkedAt: 7, kept: 1},
+		"the log's last batch":          {pattern: "log/*.log", some: `"last"`, kept: 1},
+		"the log's last entry, with no file, in another history": {
+			pattern: "log/*.log", some: "1009", noFile: true, forkedAt: 5, kept: 1,
+		},
+		"the log's last entry, with no file, and no epoch": {
+			pattern: "log/*.log", some: "1009", noFile: true, noProvenance: true, kept: 1,
+		},
+		"every entry, with no file": {pattern: "log/*.log", some: "100", noFile: true, forkedAt: 5, kept: 1},
+		"the identity":              {pattern: "identity.json", kept: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir, history := quarantine(t, !c.noProvenance)
@@ -81,6 +91,9 @@ func TestADamagedDiskIsDeletedOnlyIfTheRestShowsItToBeSuperseded(t *testing.T) {
 				some = []byte(c.some)
 			}
 			garble(t, dir.Doubted(), c.pattern, some)
+			if c.noFile {
+				storetest.Must(t, os.RemoveAll(dir.Doubted().State()))
+			}
 			if c.forkedAt != 0 {
 				history = history.Open(epoch.Epoch{First: c.forkedAt, Term: 2, ID: 99})
 			}

@@ -57,9 +57,9 @@ func (d Disk) History() (cluster uint64, h epoch.History, err error) {
 	if err != nil || h.Last == 0 {
 		return 0, epoch.History{}, err
 	}
-	run, err := raftlog.LastRun(d.Log())
+	runs, err := raftlog.Runs(d.Log())
 	if err == nil {
-		h, err = d.withLog(id, cluster, h, run)
+		h, err = d.withLog(id, cluster, h, runs[len(runs)-1])
 	}
 	return cluster, h, err
 }

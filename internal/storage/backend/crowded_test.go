@@ -8,7 +8,7 @@ import (
 	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// The compaction comes before the flush, so no commit of the file has the list's revision, and it must keep its overlay.
+// The compaction comes before the flush. So no commit has the list's revision, and the list must keep its overlay.
 func TestAListThatACompactionPassesAtOnceOutlastsAShortageOfMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReplica(t, func(l *limits) { l.pinnedMemory, l.flushEvery = 1, time.Hour })

@@ -25,7 +25,8 @@ func TestLandmarksAreOnlyCommittedEntriesOfTheLastRun(t *testing.T) {
 		}
 		l.Append(entries, &raftpb.HardState{Term: new(slices.Max(terms)), Commit: new(commit)})
 		synced := l.Sync()
-		if got, err := LastRun(dir); errors.Join(synced, err) != nil || !slices.Equal(got.TermBoundaries, want) {
+		got, err := Runs(dir)
+		if errors.Join(synced, err) != nil || len(got) != 1 || !slices.Equal(got[0].TermBoundaries, want) {
 			t.Fatalf("got %v, %v, %v, want %v", got, synced, err, want)
 		}
 	}

@@ -41,28 +41,40 @@ func Survey(dir string, after Position) (Outline, error) {
 type Run struct {
 	// After is the entry that it follows, which need not be committed.
 	After Position
+	// Begins is set if the log is known to have had no entry before it, as after a Reset.
+	Begins bool
 	// Last is its last index, and Committed the last that the log knows to be committed.
 	Last, Committed uint64
 	// TermBoundaries are its committed entries that end or begin a term.
 	TermBoundaries []Position
 }
 
-// LastRun describes the last run of a closed log, which is all of a sound one. It changes nothing.
-func LastRun(dir string) (Run, error) {
-	c := newChain(0, 0)
+// Runs describes a closed log since its last Reset. A sound one has one run. It changes nothing.
+func Runs(dir string) (runs []Run, err error) {
+	c, begins := newChain(0, 0), true
 	defer c.close()
-	err := c.scanAll(dir, func(s *segment, f *frame) {
-		if !c.holds(f.prev) {
-			c.start, c.last, c.terms, c.spans = f.prev, f.prev.index, terms{f.prev}, nil
+	err = c.scanAll(dir, func(s *segment, f *frame) {
+		if reset := f.flags&flagReset != 0; reset || !c.holds(f.prev) {
+			if reset {
+				runs = nil
+			} else if c.last > 0 {
+				runs = append(runs, c.run(begins))
+			}
+			c.start, c.last, c.terms, c.spans, begins = f.prev, f.prev.index, terms{f.prev}, nil, reset
 		}
 		c.add(s, f)
 	})
-	run := Run{After: Position{c.start.index, c.start.term}, Last: c.last, Committed: min(c.commit, c.last)}
+	return append(runs, c.run(begins)), err
+}
+
+func (c *chain) run(begins bool) Run {
+	run := Run{After: Position{c.start.index, c.start.term}, Begins: begins, Last: c.last}
+	run.Committed = min(c.commit, c.last)
 	for i, first := range c.terms[1:] {
 		if first.index <= c.commit {
 			ended, begun := Position{first.index - 1, c.terms[i].term}, Position{first.index, first.term}
 			run.TermBoundaries = append(run.TermBoundaries, ended, begun)
 		}
 	}
-	return run, err
+	return run
 }

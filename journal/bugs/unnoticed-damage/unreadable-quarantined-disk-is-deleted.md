@@ -18,6 +18,8 @@ The same dropped errors made a disk with only a log left count as blank when its
 - What still cannot be compared goes to `kept/`: a damaged identity, a log that lacks its last batch, or a damaged file beside a log with no entries or of no known epoch.
 - A disk is deleted only after a last comparison with digests. One whose history a choice has named is kept, since that choice has compacted the digests.
 
+**A hole in the first fix.** A model-run test removed the file, and damaged the log's last entry. Frames with no entry followed that, so the last run was empty, and the disk passed for blank again. A log now counts as empty only if it is known to begin there, and its first run is compared too.
+
 **Options that lost.** To compare a log by terms alone needs no copy, but two leaders can have one term after a rollback, and release 6 would take a missing ID for another leader's.
 To keep every damaged disk is simpler, but raises an alert and holds a file's worth of room after each flipped bit.
 
