@@ -151,6 +151,24 @@ func (s situation) tokenRulesOut(cluster uint64) bool {
 		!slices.ContainsFunc(members, func(a answer) bool { return tokensAgree(a.Token, s.Token) })
 }
 
+// wouldDesert reports whether this replica was a member of another cluster, which may only be down.
+// A trial restore has that one's store ID and lists it as replaced, but has neither its voters nor its standby.
+func (s situation) wouldDesert(a answer) bool {
+	if s.former.Cluster == 0 || s.former.Cluster == a.Cluster || s.former.ReadReplica {
+		return false
+	}
+	holders := slices.Clone(a.Members)
+	for _, m := range a.Members {
+		for _, h := range m.Formerly {
+			holders = append(holders, state.Member{Name: h.Name, PeerURLs: h.PeerURLs})
+		}
+	}
+	hasMost := func(places []state.Member) bool { return 2*len(a.placesOf(holders, places)) > len(places) }
+	regions := s.former.Regions
+	return !hasMost(Roster{Members: s.former.Members}.voters()) &&
+		!hasMost(regions.Standby.Replicas) && !hasMost(regions.Primary.Replicas)
+}
+
 // placesIn returns the member that a cluster lists at this replica's address. As it
 // may know the address by another name, those are otherwise all that have not answered.
 func (s situation) placesIn(a answer, survey []answer) []state.Member {

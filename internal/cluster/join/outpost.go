@@ -32,6 +32,8 @@ type Outpost struct {
 	// KeepsUpstream returns at once if it has no upstream, and otherwise when that may have changed or ctx ends.
 	KeepsUpstream func(ctx context.Context)
 
+	// Stop ends the replica at once.
+	Stop func(error)
 	// NeverVotes is set if the settings rule out that it has been a voter.
 	NeverVotes bool
 
@@ -47,6 +49,7 @@ func NewOutpost(settings Settings, disk *store.Store, network *peer.Network, log
 	if !disk.Partial() { // which can show that the store had data, but has none to found it from
 		network.HandleCall(peer.CallClaim, o.serveClaim)
 		network.HandleCall(peer.CallInvite, o.serveInvitation)
+		network.HandleCall(peer.CallRemind, o.serveReminder)
 	}
 	return o
 }

@@ -7,10 +7,13 @@ package join
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/datadir"
+	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -60,5 +63,30 @@ func (o *Outpost) serveInvitation(_ context.Context, from peer.Identity, body []
 		status := NodeStatus{Cluster: from.Cluster, Store: got.Store, Members: got.Members}
 		o.inviter.Store(&answer{NodeStatus: status, asked: time.Now()})
 	}
+	return nil, nil
+}
+
+// serveReminder takes a leader's call that has come too late for FindCluster, and comes to the same result.
+// A member with no leader does not call, since it may be left over from before a restore.
+func (o *Outpost) serveReminder(_ context.Context, _ peer.Identity, body []byte) ([]byte, error) {
+	own := o.store.Identity().Cluster
+	var got reminder
+	if err := json.Unmarshal(body, &got); err != nil || got.Cluster == 0 || own == 0 || own == got.Cluster {
+		return nil, err
+	}
+	now := situation{Settings: o.Settings, stated: o.store.ExpectedID()}
+	var caller answer
+	caller.Cluster, caller.Store, caller.Members, caller.Token = got.Cluster, got.Store, got.Members, got.Token
+	if now.foreign(caller) || now.evidenceFor(caller, nil) < hasItsPlace || !now.isHeirIn(caller) {
+		return nil, nil
+	}
+	// The other region's leader may not have heard yet that this one has taken over.
+	if o.NeverVotes || o.HasPlace() || o.store.Identity().Regions.Replaced(got.Cluster) {
+		return nil, nil
+	}
+	o.Stop(&store.Doubt{
+		Reason:    fmt.Sprintf("this replica is a voter of cluster %x, and has been following cluster %x", got.Cluster, own),
+		Successor: &datadir.Identity{Cluster: got.Cluster, Members: got.Members, ReadReplica: true},
+	})
 	return nil, nil
 }

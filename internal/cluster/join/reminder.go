@@ -3,10 +3,12 @@ package join
 // Members do not dial a voter that was replaced, and all whom it knows may have been replaced since. It could return on
 // an old or empty disk, and find nobody to tell it. So the leader keeps calling its address. That may have passed to
 // another store, so only a replica that is known to be of this one takes the call for an invitation.
+// The leader also calls an absent heir, which may follow another cluster and so take no invitation (reader.go).
 
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -17,19 +19,23 @@ import (
 type reminder struct {
 	invitation
 	Cluster uint64
+	Token   string `json:",omitempty"`
 }
 
-// RemindReplaced calls the replaced voters' addresses whenever this member leads, until ctx ends.
-func (j *Joiner) RemindReplaced(ctx context.Context, leads func() bool) {
+// RemindReplaced calls those addresses whenever this member leads, until ctx ends.
+func (j *Joiner) RemindReplaced(ctx context.Context, leads func() bool, linked func(member uint64) bool) {
 	for pause := reminderRest; wait.Beat(ctx, pause); {
 		pause = reminderRest
 		members := j.store.Identity().Members
-		urls := j.vacatedURLs(members)
+		absentHeirs := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool {
+			return len(m.Formerly) == 0 || linked(m.ID) || j.store.Forked() // the heir may have left for a chosen rival
+		})
+		urls := append(j.vacatedURLs(members), j.othersURLs(nil, absentHeirs)...)
 		if len(urls) == 0 || !leads() {
 			continue
 		}
 		// Strings and numbers cannot fail.
-		body, _ := json.Marshal(reminder{invitation{members, j.store.StoreID()}, j.store.Identity().Cluster})
+		body, _ := json.Marshal(reminder{invitation{members, j.store.StoreID()}, j.store.Identity().Cluster, j.Token})
 		var calls sync.WaitGroup
 		for _, url := range urls {
 			calls.Go(func() {

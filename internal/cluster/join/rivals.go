@@ -71,7 +71,7 @@ func (s *sentry) stopRivals(ctx context.Context, answers []answer, voters []stat
 	decided, notices := map[uint64]bool{}, map[string]contest{}
 	for _, a := range rivalsAmong(answers, store, own, voters) {
 		decided[a.Cluster] = true
-		notices[a.url] = contest{Cluster: a.Cluster, Survivor: s.title(), Lineage: own, Mark: s.mark(own)}
+		notices[a.url] = s.noticeOfRivalry(a, own)
 		s.contests.Do(func() {
 			s.logger.Error("another cluster of this store has the voters' places and has not replaced this one, "+
 				"so it is told to stop: see docs/operate/runbooks/two-clusters.md", "other", hexID(a.Cluster), "at", a.url)
@@ -84,6 +84,20 @@ func (s *sentry) stopRivals(ctx context.Context, answers []answer, voters []stat
 		}
 	}
 	return those(answers, func(a answer) bool { return !decided[a.Cluster] })
+}
+
+// StopRival tells the member at a URL of this disk, whatever places its cluster has, and returns that one's lineage.
+// It is zero if no member of that cluster answers. The member stops unless its cluster has replaced this one.
+func (s *sentry) StopRival(ctx context.Context, url string, cluster uint64) (theirs state.Lineage) {
+	for _, a := range answersOf(cluster, s.survey(ctx, []string{url})) {
+		s.tell(ctx, map[string]contest{url: s.noticeOfRivalry(a, s.store.Lineage())})
+		theirs = a.lineage()
+	}
+	return theirs
+}
+
+func (s *sentry) noticeOfRivalry(to answer, own state.Lineage) contest {
+	return contest{Cluster: to.Cluster, Survivor: s.title(), Lineage: own, Mark: s.mark(own)}
 }
 
 // mark describes this disk to the operator of a rival.

@@ -29,6 +29,11 @@ func newExaminer(n *Node) *fork.Examiner {
 // Forks returns what compares this member's history with others.
 func (n *Node) Forks() *fork.Examiner { return n.forks }
 
+// StopRival is that of package join.
+func (n *Node) StopRival(ctx context.Context, url string, cluster uint64) state.Lineage {
+	return n.joiner.StopRival(ctx, url, cluster)
+}
+
 // examinedMember is a node as package fork sees it. None of its methods may be called inside drive.
 type examinedMember struct{ node *Node }
 

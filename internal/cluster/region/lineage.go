@@ -6,6 +6,7 @@ package region
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/swapline/swapline/internal/epoch"
@@ -73,9 +74,15 @@ func inheritsRegistration(c card, own state.Regions) bool {
 	return len(since) > 0 && registers(own, urls...)
 }
 
-// meetRival yields if an operator has chosen the rival, and otherwise marks it, unless this cluster was chosen.
-func (p patrol) meetRival(c card) error {
+// meetRival yields if an operator has chosen the rival. Otherwise both stop, or only the rival if this side was chosen.
+func (p patrol) meetRival(ctx context.Context, c card) error {
 	own := p.Store.Lineage()
+	// It may be unable to ask in turn. On release 6 it would go by the clock, and its card has no lineage.
+	if p.Node != nil && own.Name.Cluster != 0 && !c.ReadReplica {
+		if theirs := p.Node.StopRival(ctx, c.PeerURLs[0], c.Cluster); theirs.Name.Cluster != 0 {
+			c.Lineage = theirs
+		}
+	}
 	ours := cmp.Or(own.Name, epoch.Name{Cluster: p.Store.Identity().Cluster})
 	theirs := cmp.Or(c.Lineage.Name, epoch.Name{Cluster: c.Cluster})
 	if slices.Contains(c.Lineage.Replaces, ours) {

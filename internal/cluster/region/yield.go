@@ -102,7 +102,7 @@ func (p patrol) judge(ctx context.Context, cards []card) error {
 		case kin == successor && established(c, cards):
 			why = p.yieldTo(c)
 		case kin == rival:
-			why = p.meetRival(c)
+			why = p.meetRival(ctx, c)
 		case removedMeanwhile(c, id):
 			why = p.Node.Depart(ctx, peer.Address{URL: c.PeerURLs[0]}, c.Members)
 		}

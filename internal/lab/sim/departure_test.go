@@ -135,9 +135,24 @@ func TestAPrimaryYieldsToNoHeirsOfAStandbyThatItHasRegisteredAnew(t *testing.T) 
 	})
 }
 
+func (t *twoRegions) setDials(from, to site, allowed bool) {
+	t.network.update(func() {
+		for _, m := range from.machines {
+			for _, other := range to.machines {
+				t.network.wire(m, other).noDials = !allowed
+			}
+		}
+	})
+}
+
 // Promises: region-2.
 func TestTwoForcedRegionsStopUntilAnOperatorChoosesEither(t *testing.T) {
-	for name, chosen := range map[string]int{"the earlier": 0, "the later": 1} {
+	for name, story := range map[string]struct {
+		chosen int
+		// oneWay keeps the later region from asking. To the earlier it is then like one on release 6, which asks in vain.
+		oneWay bool
+	}{"the earlier": {0, false}, "the later": {1, false}, "only one can dial": {0, true}} {
+		chosen := story.chosen
 		t.Run(name, func(t *testing.T) {
 			playStory(t, 3, func(o operator) {
 				r := o.startRegions()
@@ -154,8 +169,11 @@ func TestTwoForcedRegionsStopUntilAnOperatorChoosesEither(t *testing.T) {
 				}
 				absent := sites[1-chosen].machines[2]
 				o.read(saved[1-chosen], absent)
+				r.setDials(sites[1], sites[0], !story.oneWay)
 				r.link(cluster.Link{Delay: betweenRegions})
 				time.Sleep(yieldTime)
+				o.awaitConflict(r.machines...)
+				r.setDials(sites[1], sites[0], true)
 				o.restart(absent)
 				r.primary, r.standby = sites[chosen], sites[1-chosen]
 				r.chooseRegion(saved[chosen])

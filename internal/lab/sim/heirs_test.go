@@ -87,6 +87,43 @@ func TestAnEmptiedHeirRejoinsThoughAnotherClusterHasTheAddressThatItFollows(t *t
 	}
 }
 
+// An empty disk cannot know better until its cluster is back. One that it has quarantined does.
+//
+// Promises: join-7, replace-2.
+func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T) {
+	for name, copied := range map[string]bool{"empty": false, "a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			playStory(t, 0, func(o operator) {
+				o.install(torture.Load{})
+				path, _ := o.backUp()
+				others, old, trial := o.machines[:2], o.machines[2], o.newMachine("trial")
+				heir := o.startHeirOf(old, old.PeerURL())
+				o.crash(old)
+				o.replace(heir, old, heir)
+				o.restore(path, backup.Options{}, trial)
+				o.startAtAddressOf(old, trial)
+
+				saved := o.write(heir)
+				o.crash(others[0], others[1], heir)
+				if copied {
+					o.must(heir.picture().RestoreCopy())
+					o.start(heir)
+					o.watchFor(foundingTime, saved, heir)
+				} else {
+					o.wipe(heir)
+					o.start(heir)
+					time.Sleep(foundingTime)
+				}
+				o.start(others...)
+				o.read(saved, others...)
+				o.until(heir, "return to its place", heir.runsAsMember)
+				o.read(saved, heir)
+				o.awaitVoters(heir)
+			})
+		})
+	}
+}
+
 // Promises: join-7.
 func TestAnEmptyReadReplicaFollowsNoStoreWithAnotherToken(t *testing.T) {
 	playStory(t, 0, func(o operator) {

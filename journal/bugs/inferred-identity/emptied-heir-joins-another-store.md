@@ -12,6 +12,14 @@
 
 **Not chosen.** Opening every empty disk as a member first, as `--region` does, would ask a counter and lasting inodes of each read replica, and close its ports once. Read replicas of older releases answer no survey either.
 
-**Cost.** An empty read replica starts up to 2 s later, or 0.5 s on loopback, unless it is partial or has an archive. An heir that no voter can reach in that time still has only its settings and tokens to go by.
+**Cost.** An empty read replica starts up to 2 s later, or 0.5 s on loopback, unless it is partial or has an archive.
 
 **Tests.** `TestAnEmptiedHeirRejoinsThoughAnotherClusterHasTheAddressThatItFollows` and `TestAnEmptyReadReplicaFollowsNoStoreWithAnotherToken` (sim) failed without the fix.
+
+**A model-run test of the fix** started the heir 6 s before the other voters, beside a trial restore. It followed the trial for good, even with a quarantined disk that named its own cluster.
+
+**Second fix.** A disk that was a member's follows another cluster only if that has most of its voters' places, or of a registered region's. A trial's lineage proves nothing, since it lists the cluster that it was copied from.
+An empty disk has no such evidence, so the leader keeps calling an absent heir across clusters, and the heir then quarantines the other cluster's disk and returns. Only a leader calls: a lone member may be left over from before a restore.
+`TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore` (sim) failed both ways without that.
+
+**Left.** While its own cluster has no leader or is out of reach, an heir on an empty disk answers from the cluster that its settings describe. Its disk, settings and messages are then those of a new read replica of that cluster.
