@@ -77,7 +77,7 @@ func (p *pool) vetDial(ctx context.Context, to *endpoint, took time.Duration) er
 	current := p.current
 	p.mu.Unlock()
 	if current != nil && took >= 2*current.endpoint.distance()+rules.SuspectAfter {
-		ctx, cancel := context.WithTimeout(ctx, min(8*(took-current.endpoint.distance()), 2*rules.LongestLag))
+		ctx, cancel := context.WithTimeout(ctx, min(8*(took-current.endpoint.distance()), 3*rules.LongestLag))
 		defer cancel()
 		began := time.Now()
 		_, err := current.ping(ctx)

@@ -82,7 +82,7 @@ func (l *link) now() int64 { return int64(time.Since(l.born)) }
 func (l *link) roundTrip() time.Duration { return l.endpoint.distance() }
 
 // slack is what the network may add to an answer.
-func (l *link) slack() time.Duration { return 4*l.roundTrip() + 2*l.pool.lag.get() }
+func (l *link) slack() time.Duration { return 4*l.roundTrip() + 4*l.pool.lag.get() }
 
 func (l *link) silence() time.Duration { return time.Duration(l.now() - l.heard.Load()) }
 

@@ -70,11 +70,11 @@ func (l *link) watchOver() {
 				l.alertWatchdog()
 			}
 		}
-		lag := l.pool.lag.get()
-		if lag > 0 && time.Since(l.pinged) > rules.DefaultIdleProbe { // the congestion may be over
+		lag := l.pool.lag.get() // probes add to a congestion, so they outwait it by far
+		if lag > 0 && time.Since(l.pinged) > rules.ShunTime { // the congestion may be over
 			l.sendPing()
 		}
-		switch silence := min(l.silence(), time.Since(woken)) - lag; {
+		switch silence := min(l.silence(), time.Since(woken)) - 4*lag; {
 		case l.users.Load() == 0 && !l.due():
 			l.pool.closeIfIdleSpare(l)
 			timer.Reset(patience)

@@ -22,6 +22,7 @@ The [known issues](../../docs/known-issues.md) list all that are open.
 | [Shared queues](shared-queues/README.md) | A small request waited behind others' work |
 | [Positions on a stream](stream-positions/README.md) | A stream told its client the wrong revision |
 | [Client libraries](client-libraries/README.md) | One client took an answer differently from the others |
+| [Our own client and proxy](own-client/README.md) | The client took an answer, or a silence, for more than it said |
 | [Counting space](counting-space/README.md) | A count of bytes left something out |
 | [Unnoticed damage](unnoticed-damage/README.md) | Damage on a disk passed for a normal state |
 | [Slow transfers](slow-transfers/README.md) | A transfer outlasted something that it needed |

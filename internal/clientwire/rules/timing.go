@@ -17,8 +17,8 @@ const (
 	SpareTicks, ProbeTicks = 2, 5
 	// LongestRoundTrip bounds what a link takes for its distance.
 	LongestRoundTrip = 500 * time.Millisecond
-	// LongestLag bounds what a client takes for the lag of a congested network. It waits three times that before a move.
-	LongestLag = 4 * time.Second
+	// LongestLag bounds what a client takes for the lag of a congested network. It waits six times that before a move.
+	LongestLag = 2500 * time.Millisecond
 	// LeastWait is how long a caller must have waited for a write or a key, for its giving up to count against a replica.
 	LeastWait = 100 * time.Millisecond
 	// DefaultIdleProbe makes 90,000 idle clients cost the servers 6,000 small messages a second.

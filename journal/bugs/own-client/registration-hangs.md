@@ -1,0 +1,15 @@
+# A test of `Register` hung once
+
+**Status:** closed by reading.
+
+**Found by** a model-run test on a starved machine.
+
+**How it showed.** It was never traced.
+
+**Cause.** Not known. One way was closed in release 6. By reading, the look at the keys after a restore had no deadline.
+
+**Fix.** That look has a quarter of the TTL. So every wait of a registration is now bounded.
+
+**Cost, and what lost.** None.
+
+**Test.** None shows the hang itself. `TestARegistrationLearnsOfItsLossThoughARenewalIsNeverAnswered` holds the other way.
