@@ -12,3 +12,4 @@ The gRPC server, the gateway, authentication and matching etcd.
 | [one-door](one-door.md) | One row for each method | current |
 | [outside-names](outside-names.md) | Names from URIs and JWTs, and one role for a fleet | current |
 | [own-client](own-client.md) | A client and a proxy of our own | current |
+| [one-loop-in-the-client](one-loop-in-the-client.md) | One loop in the client, and its patience on a congested network | current |

@@ -1,6 +1,6 @@
 # A client and a proxy of our own
 
-**Status:** current.
+**Status:** current, but for what [one loop](one-loop-in-the-client.md) has changed.
 
 ## The problem
 
