@@ -31,7 +31,7 @@ Its rate fell from 5 Mbit/s to 0.8 for 40 s. That is less than either fleet need
 | Patient once pings to two replicas were slow | 1 | 8,764 | Not counted | 484 | 194 |
 | That, and no handshake after a slow dial if the link in use is as slow | 1 | 6,591 | 1,085 | 0 | 272 |
 | That, with a dial that hangs counted as slow, and a longer wait for the link in use | 3 | 2,484 to 2,818 | 413 to 650 | 0 or 1 | 348 to 368 |
-FINAL
+| **That, with probes that wait four times the lag** | 3 | 2,601 to 2,673 | 664 to 723 | 0 | 377 to 381 |
 
 **The first try passed the test on a virtual clock, and did nothing on the shaped link.** It learnt of the congestion from a handshake, and 600 handshakes are half a minute of that link. The evidence had to cost one packet.
 
@@ -42,4 +42,9 @@ So at 1.0 Mbit/s ours were overloaded and lost over a quarter of their leases, a
 
 ## What it costs
 
-COSTS
+`BenchmarkACall`, three runs of each in turn, on a busy machine. The times differ by about as much as the runs do.
+
+| | Release 6 | Now |
+|---|---|---|
+| A read | 191 to 258 µs, 105 to 109 allocations | 215 to 231 µs, 109 |
+| A put | 0.91 to 1.19 ms, 106 or 107 | 1.11 to 1.27 ms, 110 |
