@@ -4,6 +4,7 @@ package client
 // lost in a restore while its lease lives.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,10 +18,21 @@ var ErrKeyHeld = errors.New("swapline: another lease holds the key")
 
 // Put writes a key under the lease, if all of the registration's keys are still on that.
 // So it cannot overwrite a successor's. If they are not, the registration ends with [ErrLeaseLost].
+// Once it has ended, Put returns Err: a successor with the same file has the same lease.
 func (r *Registration) Put(ctx context.Context, key, value string) error {
-	if errors.Is(r.Err(), ErrLeaseLost) {
-		return ErrLeaseLost
+	if r.Err() != nil {
+		return r.Err()
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.life, cancel)()
+	if err := r.put(ctx, key, value); err != nil {
+		return cmp.Or(r.Err(), err)
+	}
+	return nil
+}
+
+func (r *Registration) put(ctx context.Context, key, value string) error {
 	_, claimed := slices.BinarySearch(r.keys, key)
 	for holder := r.lease; ; {
 		conditions := r.onLease()

@@ -86,3 +86,14 @@ func TestARestartAfterARestoreKeepsTheLease(t *testing.T) {
 		t.Errorf("lease %x follows %x", again.Lease(), first.Lease())
 	}
 }
+
+func TestAClosedRegistrationLeavesTheNextWithItsFileAlone(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1})
+	c, file := f.client(client.Config{}), filepath.Join(t.TempDir(), "lease")
+	old := f.register(c, time.Hour, file, "k")
+	old.Close()
+	f.register(c, time.Hour, file, "k")
+	if err := old.Put(f.ctx, "k", "late"); !errors.Is(err, client.ErrClosed) {
+		t.Errorf("the late put got %v", err)
+	}
+}

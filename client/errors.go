@@ -40,7 +40,8 @@ func (l *link) refused(err error, trailers metadata.MD) bool {
 	if l.marksRefusals {
 		return len(trailers[clientwire.RefusedTrailer]) > 0
 	}
-	return !OutcomeUnknown(err)
+	// etcd applies the write that finds its store full.
+	return !OutcomeUnknown(err) && (l.ofSwapline || !is(err, rpctypes.ErrGRPCNoSpace))
 }
 
 // tooLargeToSend reports whether the caller's own limit has kept a request back.

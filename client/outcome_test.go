@@ -83,3 +83,13 @@ func TestTheFirstTrysRefusalSaysNothingOfTheHedge(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatFindsEtcdFullMayBeApplied(t *testing.T) {
+	perform(t, []string{"etcd:1"}, func(p *play) {
+		p.health, p.welcome = nil, clientwire.Welcome{}
+		p.answers(pb.KV_Put_FullMethodName, func(*actor, context.Context) error { return rpctypes.ErrGRPCNoSpace })
+		if _, err := p.connect().Put(p.Context(), "k", "v"); !client.OutcomeUnknown(err) {
+			p.Errorf("the write got %v", err)
+		}
+	})
+}

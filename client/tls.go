@@ -15,6 +15,8 @@ type reloadingTLS struct {
 	config *Config
 	// last is the newest that has loaded, so that a half-finished rotation breaks nothing.
 	last atomic.Pointer[tls.Config]
+	// shown is the newest certificate that has, for a configuration that reads it only in the handshake.
+	shown atomic.Pointer[tls.Certificate]
 }
 
 // newSecurity returns the credentials for endpoints that use TLS.
@@ -38,5 +40,18 @@ func (r *reloadingTLS) ClientHandshake(
 	} else {
 		r.last.Store(loaded)
 	}
-	return credentials.NewTLS(r.last.Load()).ClientHandshake(ctx, authority, conn)
+	config := r.last.Load().Clone()
+	if config != nil && config.GetClientCertificate != nil {
+		read := config.GetClientCertificate
+		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			certificate, err := read(request)
+			if err == nil {
+				r.shown.Store(certificate)
+			} else if previous := r.shown.Load(); previous != nil {
+				return previous, nil
+			}
+			return certificate, err
+		}
+	}
+	return credentials.NewTLS(config).ClientHandshake(ctx, authority, conn)
 }

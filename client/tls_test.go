@@ -45,3 +45,30 @@ func TestEachConnectionTrustsTheNewestAuthorityThatLoads(t *testing.T) {
 		f.check(err)
 	}
 }
+
+func TestAHalfRenewedCertificateLeavesTheLastInUse(t *testing.T) {
+	f := start(t, cluster.Options{Size: 1, TLS: true, MutualTLS: true})
+	var w wire
+	var halfRenewed atomic.Bool
+	sound, config := f.ClientTLS(), f.ClientTLS().Clone()
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		switch {
+		case halfRenewed.Load():
+			return nil, errors.New("the key does not match")
+		case sound.GetClientCertificate != nil:
+			return sound.GetClientCertificate(request)
+		}
+		return &sound.Certificates[0], nil
+	}
+	load := func() (*tls.Config, error) { return config, nil }
+	c, err := client.New(client.Config{Endpoints: f.Endpoints(), LoadTLS: load, Dial: w.dial})
+	f.check(err)
+	defer c.Close()
+	for range 2 {
+		_, err = c.Get(f.ctx, "k")
+		f.check(err)
+		halfRenewed.Store(true)
+		w.cut()
+		w.down.Store(false)
+	}
+}

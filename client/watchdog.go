@@ -70,7 +70,7 @@ func (l *link) watchOver() {
 				l.alertWatchdog()
 			}
 		}
-		lag := l.pool.lag.get() // probes add to a congestion, so they outwait it by far
+		lag := l.pool.lag.get()                               // probes add to a congestion, so they outwait it by far
 		if lag > 0 && time.Since(l.pinged) > rules.ShunTime { // the congestion may be over
 			l.sendPing()
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/clientwire"
@@ -25,6 +26,8 @@ import (
 const (
 	// lookEvery is how often the open streams of guests look whether authentication is still on.
 	lookEvery = time.Second
+	// majorityPatience is how long a serializable read waits to hear that from a majority.
+	majorityPatience = 200 * time.Millisecond
 	// mostTokens are remembered. Forgetting one costs its next call a round trip.
 	mostTokens = 4096
 )
@@ -72,7 +75,7 @@ func (d *door) outgoing(ctx context.Context, incoming headers) context.Context {
 //
 // A cluster with authentication off accepts any token, and the certificate is then all that guards it. So that is asked
 // for each request. It could still be turned off just afterwards, so a token must also have been seen to be genuine.
-func (d *door) admit(ctx context.Context, method string) error {
+func (d *door) admit(ctx context.Context, method string, request proto.Message) error {
 	if !d.isGuest(ctx) || method == pb.Auth_Authenticate_FullMethodName {
 		return nil
 	}
@@ -84,12 +87,12 @@ func (d *door) admit(ctx context.Context, method string) error {
 	}
 	hash := sha256.Sum256([]byte(token))
 	if d.knows(hash) {
-		return d.requireAuth(ctx)
+		return d.requireAuthFor(ctx, request)
 	}
 	if _, err := pb.NewMaintenanceClient(d.conn).Status(ctx, new(pb.StatusRequest)); err != nil { // it is for any user
 		return err
 	}
-	if err := d.requireAuth(ctx); err != nil {
+	if err := d.requireAuthFor(ctx, request); err != nil {
 		return err
 	}
 	d.remember(hash)
@@ -118,6 +121,27 @@ func (d *door) requireAuth(ctx context.Context) error {
 		return errAuthOff
 	}
 	return err
+}
+
+// requireAuthFor lets a serializable read do without a majority. Authentication must then be on in the state that
+// the read is to get, which shows in the refusal of such a read with no token.
+func (d *door) requireAuthFor(ctx context.Context, request proto.Message) error {
+	read, _ := request.(*pb.RangeRequest)
+	if !read.GetSerializable() {
+		return d.requireAuth(ctx)
+	}
+	brief, cancel := context.WithTimeout(ctx, majorityPatience)
+	defer cancel()
+	if err := d.requireAuth(brief); err == nil || brief.Err() == nil {
+		return err
+	}
+	nameless := metadata.NewOutgoingContext(ctx, metadata.Pairs(clientwire.DisownsCertificate, "application/grpc"))
+	probe := &pb.RangeRequest{Key: []byte{0}, Serializable: true, CountOnly: true}
+	_, err := pb.NewKVClient(d.conn).Range(nameless, probe)
+	if errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		return nil
+	}
+	return cmp.Or(err, errAuthOff)
 }
 
 // watchOver ends a guest's stream once authentication is off.

@@ -5,10 +5,12 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,6 +21,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/swapline/swapline/internal/wait"
 )
 
 const (
@@ -27,6 +31,8 @@ const (
 	// Requests of up to smallBytes, such as keep-alives and reads, are never refused for the bytes of the large.
 	// mostSmall of them are what the largest fleet's API server makes during an election.
 	smallBytes, mostSmall = 1 << 10, 1 << 15
+	// roomPoll is how often a stream looks for room.
+	roomPoll = 20 * time.Millisecond
 	// loginBytes bounds the one request that needs no token.
 	loginBytes = 16 << 10
 )
@@ -35,8 +41,8 @@ var errUnsized = status.Error(codes.Internal, "swapline: this version of gRPC do
 
 type budget struct {
 	largeBytes atomic.Int64
-	// Writes that wait have a count of their own, so that they keep out no read or keep-alive.
-	smallWrites, otherSmall atomic.Int64
+	// Writes that wait have a count of their own, so that they keep out no read.
+	smallWrites, smallReads atomic.Int64
 }
 
 // A wireStream is gRPC's own stream of a call. Its RecvMsg would take in a whole message before telling the size.
@@ -47,7 +53,8 @@ type wireStream interface {
 
 // receive reads a caller's next request, which has its room until release. It returns io.EOF after the last.
 func (b *budget) receive(caller grpc.ServerStream, method string, into proto.Message) (release func(), _ error) {
-	wire, ok := grpc.ServerTransportStreamFromContext(caller.Context()).(wireStream)
+	ctx := caller.Context()
+	wire, ok := grpc.ServerTransportStreamFromContext(ctx).(wireStream)
 	if !ok {
 		return nil, errUnsized
 	}
@@ -58,7 +65,7 @@ func (b *budget) receive(caller grpc.ServerStream, method string, into proto.Mes
 		return nil, cutShort(err)
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
-	release, err := b.reserve(method, size)
+	release, err := b.reserve(ctx, method, size)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +78,7 @@ func (b *budget) receive(caller grpc.ServerStream, method string, into proto.Mes
 	plain := encoded
 	if compressed := header[0] != 0; compressed {
 		defer release()
-		if plain, release, err = b.inflate(method, encoded); err != nil {
+		if plain, release, err = b.inflate(ctx, method, encoded); err != nil {
 			return nil, err
 		}
 	}
@@ -83,7 +90,9 @@ func (b *budget) receive(caller grpc.ServerStream, method string, into proto.Mes
 }
 
 // inflate doubles a request's room until it fits.
-func (b *budget) inflate(method string, compressed mem.BufferSlice) (_ mem.BufferSlice, release func(), _ error) {
+func (b *budget) inflate(
+	ctx context.Context, method string, compressed mem.BufferSlice,
+) (_ mem.BufferSlice, release func(), _ error) {
 	source := compressed.Reader()
 	defer source.Close()
 	inflater, err := encoding.GetCompressor(gzip.Name).Decompress(source)
@@ -92,7 +101,7 @@ func (b *budget) inflate(method string, compressed mem.BufferSlice) (_ mem.Buffe
 	}
 	var plain bytes.Buffer
 	for room := int64(smallBytes); ; room *= 2 {
-		if release, err = b.reserve(method, room); err != nil {
+		if release, err = b.reserve(ctx, method, room); err != nil {
 			return nil, nil, err
 		}
 		if _, err = io.CopyN(&plain, inflater, room-int64(plain.Len())); errors.Is(err, io.EOF) {
@@ -109,19 +118,24 @@ func cutShort(err error) error {
 	return status.Errorf(codes.InvalidArgument, "swapline: the request cannot be read: %v", err)
 }
 
-func (b *budget) reserve(method string, size int64) (release func(), _ error) {
-	used, charge, limit := &b.otherSmall, int64(1), int64(mostSmall)
+// reserve has a stream wait for room, since a refusal would end all its watches or leases.
+func (b *budget) reserve(ctx context.Context, method string, size int64) (release func(), _ error) {
+	used, charge, limit := &b.smallReads, int64(1), int64(mostSmall)
 	switch {
 	case size > roomBytes, size > loginBytes && method == pb.Auth_Authenticate_FullMethodName:
 		return nil, rpctypes.ErrGRPCRequestTooLarge
 	case size > smallBytes:
 		used, charge, limit = &b.largeBytes, size, roomBytes
-	case method != pb.KV_Range_FullMethodName && method != pb.Lease_LeaseKeepAlive_FullMethodName:
+	case isLasting(method): // it has one request at a time, and streams have a limit of their own
+		return func() {}, nil
+	case method != pb.KV_Range_FullMethodName:
 		used = &b.smallWrites
 	}
-	if used.Add(charge) > limit {
+	for used.Add(charge) > limit {
 		used.Add(-charge)
-		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		if !isLasting(method) || !wait.Sleep(ctx, roomPoll) {
+			return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		}
 	}
 	return func() { used.Add(-charge) }, nil
 }

@@ -57,6 +57,14 @@ func TestOnlySoManyBytesWaitForAStoreThatIsDown(t *testing.T) {
 			if waiting.Load() != 63 {
 				t.Errorf("%d of %d puts of over 1 MiB wait", waiting.Load(), puts)
 			}
+			stream, _ := pb.NewWatchClient(conn).Watch(brief) // a failure shows in Recv
+			create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: large.Value}}
+			running.Go(func() {
+				_ = stream.Send(&pb.WatchRequest{RequestUnion: create})
+				if _, err := stream.Recv(); brief.Err() == nil && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+					t.Error("a watch stream has ended for the others' bytes")
+				}
+			})
 			login := &pb.AuthenticateRequest{Password: strings.Repeat("x", 100<<10)}
 			if _, err := pb.NewAuthClient(conn).Authenticate(brief, login); !errors.Is(err, rpctypes.ErrGRPCRequestTooLarge) {
 				t.Errorf("a large login got %v", err)

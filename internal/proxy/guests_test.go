@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
 )
 
@@ -51,4 +52,26 @@ func TestTurningAuthenticationOffLendsNobodyTheCertificate(t *testing.T) {
 	if _, err := silent.Recv(); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("a stream that asks for nothing ended with %v", err)
 	}
+}
+
+func TestAGuestReadsSerializablyWithNoMajority(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Size: 3, TLS: true, MutualTLS: true})
+	f := startBefore(t, c, true)
+	owner := clustertest.Client(t, clientv3.Config{Endpoints: []string{"unix://" + f.socket}})
+	f.check(errorOf(owner.UserAdd(f.ctx, "root", "secret")))
+	f.check(errorOf(owner.UserGrantRole(f.ctx, "root", "root")))
+	f.check(errorOf(owner.AuthEnable(f.ctx)))
+	guest := f.overTCP(clientv3.Config{Username: "root", Password: "secret"})
+	f.check(errorOf(guest.Put(f.ctx, "k", "v")))
+	used, err := guest.Get(f.ctx, "k")
+	f.check(err)
+	for _, node := range c.Nodes() {
+		status, err := node.Status(f.ctx)
+		f.check(err)
+		if status.Header.MemberId != used.Header.MemberId {
+			node.Kill()
+		}
+	}
+	f.check(errorOf(guest.Get(f.ctx, "k", clientv3.WithSerializable())))
 }

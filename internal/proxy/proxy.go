@@ -107,7 +107,7 @@ func (p proxy) handle(_ any, caller grpc.ServerStream) error {
 	ctx := p.door.outgoing(caller.Context(), headers(incoming))
 	var err error
 	switch {
-	case method == pb.Watch_Watch_FullMethodName || method == pb.Lease_LeaseKeepAlive_FullMethodName:
+	case isLasting(method):
 		err = p.relay(ctx, caller, method, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, profile)
 	case isDownload(method):
 		err = p.relay(ctx, caller, method, &grpc.StreamDesc{ServerStreams: true}, profile)
@@ -121,6 +121,10 @@ func (p proxy) handle(_ any, caller grpc.ServerStream) error {
 		return rpctypes.ErrGRPCTimeout // on those two codes, etcd's Go client sends even a write again
 	}
 	return err
+}
+
+func isLasting(method string) bool {
+	return method == pb.Watch_Watch_FullMethodName || method == pb.Lease_LeaseKeepAlive_FullMethodName
 }
 
 func isDownload(method string) bool {
@@ -170,7 +174,7 @@ func (p proxy) call(ctx context.Context, caller grpc.ServerStream, method string
 		return err
 	}
 	defer release()
-	if err := p.door.admit(ctx, method); err != nil { // not before, since a caller can hold its request back
+	if err := p.door.admit(ctx, method, request); err != nil { // not before, since a caller can hold its request back
 		return err
 	}
 	if err := p.conn.Invoke(ctx, method, request, reply); err != nil {
@@ -185,7 +189,7 @@ func (p proxy) relay(
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	if desc.ClientStreams {
-		if err := p.door.admit(ctx, method); err != nil {
+		if err := p.door.admit(ctx, method, nil); err != nil {
 			return err
 		}
 	}
@@ -236,7 +240,7 @@ func (p proxy) passRequest(
 	}
 	defer release()
 	if asksForKeys(request) {
-		if err := p.door.admit(ctx, method); err != nil {
+		if err := p.door.admit(ctx, method, request); err != nil {
 			return err
 		}
 	}

@@ -31,7 +31,10 @@ type fixture struct {
 // start runs a proxy in front of one replica. With mutual TLS it has root's certificate.
 func start(t *testing.T, mutualTLS bool) fixture {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{Size: 1, TLS: mutualTLS, MutualTLS: mutualTLS})
+	return startBefore(t, clustertest.Start(t, cluster.Options{Size: 1, TLS: mutualTLS, MutualTLS: mutualTLS}), mutualTLS)
+}
+
+func startBefore(t *testing.T, c *cluster.Cluster, mutualTLS bool) fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	dir, err := os.MkdirTemp("", "proxy") // a socket's path is short
 	f := fixture{t: t, ctx: ctx, socket: filepath.Join(dir, "s")}
