@@ -17,6 +17,7 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/serve/read"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 const greetMethod admin.Method[clientwire.Greeting, clientwire.Welcome] = clientwire.Greet
@@ -30,11 +31,12 @@ func (s adminService) greet(ctx context.Context, greeting clientwire.Greeting) (
 		cluster, _, _ := s.replica.Self().Identity()
 		welcome.Replicas = drawReplicas(cards, greeting.Zone, cluster)
 	}
-	if s.replica.Migration().Active() {
-		return welcome, nil
-	}
 	view := s.replica.PinLocal()
 	defer view.Release()
+	welcome.AuthOn, err = auth.Enabled(view)
+	if err != nil || s.replica.Migration().Active() {
+		return welcome, err
+	}
 	welcome.Anchor, err = state.AnchorOf(view)
 	if welcome.Anchor.Index == 0 && (s.replica.Self().Blank() || s.replica.Version() >= state.IDsSince) {
 		return welcome, read.ErrBehind // or else the client would write with no ID, although the cluster takes one

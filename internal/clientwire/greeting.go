@@ -38,6 +38,8 @@ type Welcome struct {
 	// Anchor is zero while the cluster takes no IDs: below cluster version 6, and before a migration's cut.
 	Anchor   Anchor    `json:"anchor,omitzero"`
 	Replicas []Replica `json:"replicas,omitempty"`
+	// AuthOn is set if the replica's own state has authentication on. Release 6 never sets it.
+	AuthOn bool `json:"authOn,omitempty"`
 }
 
 // A Replica is a fit voter, or a fit read replica that holds all the keys and is neither an archiver nor a spare.

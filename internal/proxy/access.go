@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/clientwire"
@@ -123,8 +125,8 @@ func (d *door) requireAuth(ctx context.Context) error {
 	return err
 }
 
-// requireAuthFor lets a serializable read do without a majority. Authentication must then be on in the state that
-// the read is to get, which shows in the refusal of such a read with no token.
+// requireAuthFor lets a serializable read do without a majority. Authentication must then be on in the state of
+// the replica that is to answer it.
 func (d *door) requireAuthFor(ctx context.Context, request proto.Message) error {
 	read, _ := request.(*pb.RangeRequest)
 	if !read.GetSerializable() {
@@ -135,13 +137,15 @@ func (d *door) requireAuthFor(ctx context.Context, request proto.Message) error 
 	if err := d.requireAuth(brief); err == nil || brief.Err() == nil {
 		return err
 	}
-	nameless := metadata.NewOutgoingContext(ctx, metadata.Pairs(clientwire.DisownsCertificate, "application/grpc"))
-	probe := &pb.RangeRequest{Key: []byte{0}, Serializable: true, CountOnly: true}
-	_, err := pb.NewKVClient(d.conn).Range(nameless, probe)
-	if errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+	var reply wrapperspb.BytesValue
+	if err := d.conn.Invoke(ctx, clientwire.GreetPath, wrapperspb.Bytes([]byte("{}")), &reply); err != nil {
+		return err
+	}
+	var welcome clientwire.Welcome
+	if json.Unmarshal(reply.Value, &welcome) == nil && welcome.AuthOn {
 		return nil
 	}
-	return cmp.Or(err, errAuthOff)
+	return d.requireAuth(ctx)
 }
 
 // watchOver ends a guest's stream once authentication is off.
