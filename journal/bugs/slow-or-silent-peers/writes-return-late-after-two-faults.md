@@ -27,3 +27,4 @@ A leader that looked for emptied voters, and stepped down at once, could save mo
 
 **Looked at again.** In three staged failovers of 1.0 to 1.3 s, noticing the silence took 0.3 to 0.5 s and the first write 0.17 s. Two had a single round. Having voters stand in the order of their logs would save only refused pre-votes, so it was not built.
 Seeds 30932 and 1006 passed 30 runs each, which is too few to show a fault of one run in 450.
+Seed 2065 shows the fault often: in 4 of 24 runs, and in 6 of 24 on release 6. Its leader fails just after a restart and a slow applier, and four logs showed several causes. In one, only the lagging voter's log could win, and it kept the lead. In another, nobody gave the leader up early.
