@@ -115,7 +115,7 @@ func (c *call) exchange(
 	err = l.conn.Invoke(ctx, c.method, request, reply, options...)
 	switch {
 	case c.class == write || c.class == order:
-		if err != nil && (reached.Addr == nil || l.refused(err, trailers) || tooLargeToSend(request, options)) {
+		if err != nil && (reached.Addr == nil || l.refused(err, trailers) || tooLargeToSend(err, request, options)) {
 			c.copies.ruleOut()
 		}
 		if is(err, clientwire.ErrForgotten) {

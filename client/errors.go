@@ -45,13 +45,13 @@ func (l *link) refused(err error, trailers metadata.MD) bool {
 }
 
 // tooLargeToSend reports whether the caller's own limit has kept a request back.
-func tooLargeToSend(request proto.Message, options []grpc.CallOption) (tooLarge bool) {
+func tooLargeToSend(err error, request proto.Message, options []grpc.CallOption) (tooLarge bool) {
 	for _, option := range options { // the last one counts
 		if limit, ok := option.(grpc.MaxSendMsgSizeCallOption); ok {
 			tooLarge = proto.Size(request) > limit.MaxSendMsgSize
 		}
 	}
-	return tooLarge
+	return tooLarge && strings.HasPrefix(messageOf(err), "trying to send") // or else it has fitted once compressed
 }
 
 // unknown ends a write that cannot be settled. Its code is one on which etcd's clients do not send a write again.

@@ -23,7 +23,39 @@ func (s *watches) noteFragment(w *watcher, fragment *pb.WatchResponse) {
 			w.had++
 		}
 	}
+	if s.split == nil && s.reopens && s.trustsHeaders {
+		w.promised = fragment.Header.GetRevision()
+	} else if s.split == nil {
+		w.promised = 0
+	}
 	s.split = w
+}
+
+// keepsPromise reports whether a watcher's response began at another replica, under a header that must stay true.
+func (s *watches) keepsPromise(w *watcher) bool {
+	return w != nil && w == s.alone && w == s.split && w.promised > 0
+}
+
+// finishSplit is events for such a watcher. etcd's Go client gives joined fragments the header of the first.
+// So the response must end just there, however this replica cuts its own.
+func (s *watches) finishSplit(w *watcher, reply *pb.WatchResponse) []proto.Message {
+	cut := slices.IndexFunc(reply.Events, func(event *mvccpb.Event) bool { return event.Kv.GetModRevision() > w.promised })
+	if cut < 0 && (reply.Fragment || reply.Header.GetRevision() < w.promised) {
+		reply.Fragment = true
+		return s.events(w, reply)
+	}
+	if cut < 0 {
+		cut = len(reply.Events)
+	}
+	header := proto.CloneOf(reply.Header)
+	header.Revision = w.promised
+	last := &pb.WatchResponse{Header: header, WatchId: w.id, Events: w.dropSeen(reply.Events[:cut:cut])}
+	w.reached, w.told, w.had, w.repeats, s.split = w.promised, w.promised, 0, 0, nil
+	reply.Events = reply.Events[cut:]
+	if len(reply.Events) == 0 {
+		return []proto.Message{last}
+	}
+	return append([]proto.Message{last}, s.events(w, reply)...)
 }
 
 // dropSeen removes the events that the caller has had, or that come before its start.

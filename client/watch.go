@@ -69,6 +69,8 @@ type watcher struct {
 	// had counts the events of the revision after reached that the caller has had, in fragments.
 	// repeats of them are still to come from this replica.
 	had, repeats int
+	// promised is the revision in the header of the first of those fragments, if the caller goes by that.
+	promised int64
 }
 
 func (s stream) watch() *movingStream {
@@ -94,7 +96,7 @@ func (s *watches) resuming() bool {
 
 // tick asks for progress. Otherwise a quiet watcher would go on from a revision that was compacted long ago.
 func (s *watches) tick() []proto.Message {
-	if s.idle() || s.alone != nil {
+	if s.idle() {
 		return nil
 	}
 	return s.askForProgress()

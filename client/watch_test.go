@@ -160,3 +160,28 @@ func TestWatchIDsAreGivenOutAndRefusedAsByAReplica(t *testing.T) {
 	s.gives(refusal, want)
 	s.gives(at(4, named, 4), at(4, 1, 4))
 }
+
+// etcd's Go client gives joined fragments the header of the first.
+func TestFragmentsFromTwoReplicasEndWhereTheFirstHeaderSays(t *testing.T) {
+	begin := func() (watchScript, int64) {
+		s := newWatchScript(t)
+		s.reopens = true
+		s.resume(&link{ofSwapline: true})
+		id := s.create(&pb.WatchCreateRequest{StartRevision: 5, Fragment: true})
+		s.gives(created(at(4, id)), created(at(4, 0)))
+		s.gives(fragment(at(8, id, 5)), fragment(at(8, 0, 5)))
+		s.resume(&link{ofSwapline: true})
+		s.gives(created(at(4, id)))
+		return s, id
+	}
+	s, id := begin() // the second replica is ahead
+	s.gives(at(9, id, 5, 5, 7, 9), at(8, 0, 5, 7), at(9, 0, 9))
+	s.movesFrom(10)
+
+	s, id = begin() // it is behind
+	s.gives(at(5, id, 5, 5), fragment(at(5, 0, 5)))
+	s.gives(at(7, id, 7), fragment(at(7, 0, 7)))
+	s.gives(at(7, allWatchers))
+	s.gives(at(8, allWatchers), at(8, 0))
+	s.movesFrom(9)
+}

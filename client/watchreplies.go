@@ -32,6 +32,8 @@ func (s *watches) hear(reply *pb.WatchResponse) (deliver, send []proto.Message, 
 			return deliver, send, nil
 		}
 		return deliver, nil, s.refusal
+	case reply.WatchId == allWatchers && s.keepsPromise(s.alone) && !s.doubtsProgress && !s.resuming():
+		return s.finishSplit(s.alone, reply), nil, nil
 	case reply.WatchId == allWatchers:
 		return s.progress(reply), nil, nil
 	case w == nil:
@@ -49,6 +51,9 @@ func (s *watches) hear(reply *pb.WatchResponse) (deliver, send []proto.Message, 
 	if err := s.decodeIfNeeded(w, reply); err != nil {
 		return nil, nil, status.Error(codes.Internal, err.Error())
 	}
+	if s.keepsPromise(w) {
+		return s.finishSplit(w, reply), nil, nil
+	}
 	return s.events(w, reply), nil, nil
 }
 
@@ -57,7 +62,7 @@ func isEncoded(reply proto.Message) bool { return len(reply.ProtoReflect().GetUn
 
 // decodeIfNeeded leaves such events alone if the caller is due all of them, and the header says how far they go.
 func (s *watches) decodeIfNeeded(w *watcher, reply *pb.WatchResponse) error {
-	allDue := len(reply.Events) > 0 && reply.Events[0].Kv.GetModRevision() > w.reached && w.repeats == 0
+	allDue := len(reply.Events) > 0 && reply.Events[0].Kv.GetModRevision() > w.reached && w != s.alone
 	if !isEncoded(reply) || allDue && s.trustsHeaders && !reply.Fragment {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -45,6 +46,8 @@ var errAuthOff = status.Error(codes.PermissionDenied,
 type door struct {
 	conn  *client.Conn
 	lends bool
+
+	awaitsMajority atomic.Bool
 
 	// looking is held by the stream that asks on behalf of all, and authOff is what it was told at looked.
 	looking sync.Mutex
@@ -132,10 +135,13 @@ func (d *door) requireAuthFor(ctx context.Context, request proto.Message) error 
 	if !read.GetSerializable() {
 		return d.requireAuth(ctx)
 	}
-	brief, cancel := context.WithTimeout(ctx, majorityPatience)
-	defer cancel()
-	if err := d.requireAuth(brief); err == nil || brief.Err() == nil {
-		return err
+	if !d.awaitsMajority.Load() {
+		brief, cancel := context.WithTimeout(ctx, majorityPatience)
+		defer cancel()
+		if err := d.requireAuth(brief); err == nil || brief.Err() == nil || ctx.Err() != nil {
+			return err
+		}
+		go d.awaitMajority(context.WithoutCancel(ctx))
 	}
 	var reply wrapperspb.BytesValue
 	if err := d.conn.Invoke(ctx, clientwire.GreetPath, wrapperspb.Bytes([]byte("{}")), &reply); err != nil {
@@ -146,6 +152,14 @@ func (d *door) requireAuthFor(ctx context.Context, request proto.Message) error 
 		return nil
 	}
 	return d.requireAuth(ctx)
+}
+
+// awaitMajority spares other reads the wait, until a majority answers or the proxy stops.
+func (d *door) awaitMajority(ctx context.Context) {
+	if !d.awaitsMajority.Swap(true) {
+		_ = d.requireAuth(ctx) // the next read asks for itself
+		d.awaitsMajority.Store(false)
+	}
 }
 
 // watchOver ends a guest's stream once authentication is off.
