@@ -100,7 +100,17 @@ func Enrol(r ReadReplica) Command {
 	return r.append(envelope{kind: kindEnrol, credential: Server}.seal(0))
 }
 
-// EnrolAnew is Enrol for a disk that has drawn another ID. It needs cluster version 7.
+// kinBits are the high bits of a disk's ID, which every later ID of that disk and of its copies keeps.
+const kinBits = 32
+
+// NextDiskID returns an ID that is kin to a disk's last, from a random number.
+func NextDiskID(last, random uint64) uint64 { return last>>kinBits<<kinBits | random>>kinBits | 1 }
+
+// EnrolAnew is Enrol for a disk that has drawn another ID, and drops the listings under its former ones. It needs
+// cluster version 7.
+//
+// With none given, it drops those of all its kin at that URL. That is for a start, as the disk may have been rolled
+// back from any of them. A copy that runs then enrols again, and one that does not has nothing past this entry.
 func EnrolAnew(r ReadReplica, former []uint64) Command {
 	b := schema.AppendBytes(envelope{kind: kindEnrolAnew, credential: Server}.seal(0), r.append(nil))
 	for _, id := range former {
@@ -119,10 +129,17 @@ func (u *update) enrolAnew(body []byte) error {
 	if d.Bad {
 		return schema.ErrMalformed
 	}
-	return u.enrol(listing, former...)
+	return u.enrolOver(listing, func(newcomer, listed uint64) bool {
+		return slices.Contains(former, listed) || len(former) == 0 && newcomer>>kinBits == listed>>kinBits
+	})
 }
 
-func (u *update) enrol(body []byte, former ...uint64) error {
+func (u *update) enrol(body []byte) error {
+	return u.enrolOver(body, func(uint64, uint64) bool { return false })
+}
+
+// enrolOver also drops the listings at the newcomer's URL whose disk's ID it replaces.
+func (u *update) enrolOver(body []byte, replaces func(newcomer, listed uint64) bool) error {
 	newcomer, ok := decodeReadReplica(body)
 	if !ok {
 		return schema.ErrMalformed
@@ -133,7 +150,7 @@ func (u *update) enrol(body []byte, former ...uint64) error {
 	}
 	for _, r := range all {
 		expired := newcomer.Enrolled.Sub(r.Enrolled) > ListingLife
-		listedAgainByID := r.URL == newcomer.URL && (r.Disk == 0 || slices.Contains(former, r.Disk))
+		listedAgainByID := r.URL == newcomer.URL && (r.Disk == 0 || replaces(newcomer.Disk, r.Disk))
 		if r.Key() != newcomer.Key() && (expired || listedAgainByID) {
 			u.batch.Delete(schema.MetaBucket, r.storageKey())
 		}

@@ -46,6 +46,10 @@ func TestCopiesOfAReadReplicaWithOneNameAndURLAreEachListed(t *testing.T) {
 	storetest.Equal(t, "listings of the original", listedAfter(original), 1)
 	original = start(original.id)
 	storetest.Equal(t, "after its restart", listedAfter(original), 1)
+	older := original.id
+	storetest.Equal(t, "after another", listedAfter(start(original.id)), 1)
+	original = start(older)
+	storetest.Equal(t, "after its disk was rolled back", listedAfter(original), 1)
 	first, second := start(original.id), start(original.id)
 	storetest.Equal(t, "with two copies", listedAfter(first, second, original), 3)
 	storetest.Equal(t, "after a copy's restart", listedAfter(start(first.id), second, original), 3)

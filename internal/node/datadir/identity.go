@@ -101,7 +101,7 @@ const keptListings = 16
 // DrawListing gives a read replica's disk an ID that no copy of it has.
 func (id *Identity) DrawListing() {
 	former := append(slices.Clone(id.FormerListings), id.Listing)
-	id.Listing, id.FormerListings = NewID(), former[max(len(former)-keptListings, 0):]
+	id.Listing, id.FormerListings = state.NextDiskID(id.Listing, NewID()), former[max(len(former)-keptListings, 0):]
 }
 
 // Promoting reports whether the disk is to found a cluster for a region that is promoted by force.
