@@ -101,6 +101,9 @@ func TestADamagedDiskIsDeletedOnlyIfTheRestShowsItToBeSuperseded(t *testing.T) {
 			storetest.Must(t, dir.ReleaseDoubted(history))
 			storetest.Equal(t, "still doubted", dir.Doubted().Exists(), false)
 			storetest.Equal(t, "disks kept", len(dir.Kept()), c.kept)
+			for _, path := range dir.Kept() {
+				storetest.Equal(t, "kept only for its damage", datadir.Disk(path).KeptForDamage(), c.forkedAt == 0)
+			}
 		})
 	}
 }

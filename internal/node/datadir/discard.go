@@ -11,6 +11,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -54,12 +55,14 @@ func (d *Dir) EndConcession() error {
 }
 
 // Keep moves a directory of this one to kept/, under the time and its own name.
-func (d *Dir) Keep(path string) error {
+func (d *Dir) Keep(path string) error { return d.keepAs(path, filepath.Base(path)) }
+
+func (d *Dir) keepAs(path, name string) error {
 	kept := filepath.Join(d.path, KeptName)
 	if err := vfs.Mkdir("rejoin.create", kept); err != nil {
 		return err
 	}
-	name := time.Now().UTC().Format("20060102T150405.000000Z-") + filepath.Base(path)
+	name = time.Now().UTC().Format("20060102T150405.000000Z-") + name
 	return move(path, filepath.Join(kept, name))
 }
 
@@ -81,18 +84,30 @@ func (d *Dir) ReleaseDoubted(history epoch.History) error {
 	if err != nil {
 		return err
 	}
-	return d.release(func(disk Disk) bool { return disk.supersededBy(live.Cluster, history) })
+	return d.release(func(disk Disk) (readable, all bool) { return disk.supersededBy(live.Cluster, history) })
 }
 
 // KeepDoubted is ReleaseDoubted for disks that may have another history.
-func (d *Dir) KeepDoubted() error { return d.release(func(Disk) bool { return false }) }
+func (d *Dir) KeepDoubted() error {
+	return d.release(func(Disk) (readable, all bool) { return false, false })
+}
 
-func (d *Dir) release(superseded func(Disk) bool) (err error) {
+// damagedSuffix ends the name of a disk that is kept only for what cannot be read. Its identity may be that part.
+const damagedSuffix = "-damaged"
+
+// KeptForDamage reports whether the disk's cluster is known to have gone on from all of it that could be read.
+func (d Disk) KeptForDamage() bool { return strings.HasSuffix(string(d), damagedSuffix) }
+
+func (d *Dir) release(superseded func(Disk) (readable, all bool)) (err error) {
 	for _, disk := range []Disk{d.doubtedAgain(), d.Doubted()} {
-		switch {
-		case !disk.Exists():
-		case superseded(disk):
+		if !disk.Exists() {
+			continue
+		}
+		switch readable, all := superseded(disk); {
+		case all:
 			err = d.Discard(disk)
+		case readable:
+			err = d.keepAs(string(disk), filepath.Base(string(disk))+damagedSuffix)
 		default:
 			err = d.Keep(string(disk))
 		}
@@ -103,16 +118,22 @@ func (d *Dir) release(superseded func(Disk) bool) (err error) {
 	return vfs.SyncDir("rejoin.syncdir", d.path)
 }
 
-// supersededBy reports whether a cluster with this history is known to have every saved
-// write that the disk may hold. That is never known of another cluster, even one
-// that was founded from the same data: a read replica's disk may then be the last copy.
-func (d Disk) supersededBy(cluster uint64, history epoch.History) bool {
+// supersededBy reports whether a cluster with this history is known to have the saved writes that can be read from
+// the disk, and whether those are all that it may hold.
+func (d Disk) supersededBy(cluster uint64, history epoch.History) (readable, all bool) {
 	a, err := d.Account()
-	id := a.Identity
-	if err != nil || a.Unknown != nil || id.Keep || id.Witness || id.Dispute != nil {
-		return false
+	if err != nil || !a.supersededBy(cluster, history) {
+		return false, false
 	}
-	if _, err := raftlog.End(d.Log()); unlessMissing(err) != nil { // its last entries cannot be read
+	_, err = raftlog.End(d.Log()) // which fails if the last entries cannot be read
+	return true, a.Unknown == nil && unlessMissing(err) == nil
+}
+
+// supersededBy is never true of another cluster, even one that was founded from the same data:
+// a read replica's disk may then be the last copy.
+func (a Account) supersededBy(cluster uint64, history epoch.History) bool {
+	id := a.Identity
+	if id.Keep || id.Witness || id.Dispute != nil {
 		return false
 	}
 	for _, own := range a.Histories {

@@ -18,7 +18,7 @@ import (
 type candidate struct {
 	disk    datadir.Disk
 	cluster uint64
-	// witness is set for the disk of a replaced voter, which was compared with its cluster before it was kept.
+	// witness is set for a disk that was compared with its cluster before it was kept, as that of a replaced voter is.
 	witness bool
 	epoch.History
 }
@@ -102,7 +102,7 @@ func candidates(dir *datadir.Dir, logger *slog.Logger) (all []candidate, err err
 		case id.Keep && disk != dir.Live():
 			logger.Warn("a disk differed from the majority of its cluster, so it is not used: to go on from it, put it in the place of "+string(dir.Live()), "disk", disk)
 		case history.Last > 0:
-			all = append(all, candidate{disk, cluster, id.Witness, history})
+			all = append(all, candidate{disk, cluster, id.Witness || disk.KeptForDamage(), history})
 		}
 		return nil
 	}

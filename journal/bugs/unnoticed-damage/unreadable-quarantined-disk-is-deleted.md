@@ -20,6 +20,8 @@ The same dropped errors made a disk with only a log left count as blank when its
 
 **A hole in the first fix.** A model-run test removed the file, and damaged the log's last entry. Frames with no entry followed that, so the last run was empty, and the disk passed for blank again. A log now counts as empty only if it is known to begin there, and its first run is compared too.
 
+**A bug of the first fix.** In 8 of 130 seeds with damage and a later recovery, `accept` asked its operator about such a kept disk, since the live one was compacted past it. One whose readable part has been compared now gets a name that ends in `-damaged`, and needs no second proof.
+
 **Options that lost.** To compare a log by terms alone needs no copy, but two leaders can have one term after a rollback, and release 6 would take a missing ID for another leader's.
 To keep every damaged disk is simpler, but raises an alert and holds a file's worth of room after each flipped bit.
 
