@@ -121,7 +121,7 @@ func (s situation) evidenceFor(a answer, survey []answer) evidence {
 		return noEvidence
 	case isPeer || listsPeers && tokensAgree(a.Token, s.Token):
 		return hasItsPeers
-	case s.settingsLeadTo(a) && slices.ContainsFunc(s.placesIn(a, survey), s.fits), s.isHeirIn(a):
+	case s.settingsLeadTo(a) && slices.ContainsFunc(s.placesIn(a, survey), s.fits), s.hasRoleIn(a):
 		return hasItsPlace
 	case a.Cluster == s.ofSeeds && (s.stated != 0 || !s.tokenRulesOut(a.Cluster)):
 		return hasItsSeeds
@@ -133,9 +133,13 @@ func (s situation) evidenceFor(a answer, survey []answer) evidence {
 	return noEvidence
 }
 
-// isHeirIn reports whether a cluster has given this replica a voter's place, and the settings bear that out.
-// They may name no address that the cluster still has, since a replacement frees just those.
-func (s situation) isHeirIn(a answer) bool {
+// hasRoleIn reports whether a cluster lists this replica, whose settings let it follow any other, and those
+// settings bear that out. They may name no address that the cluster still has, since a replacement frees just those.
+func (s situation) hasRoleIn(a answer) bool {
+	isSelf := func(m state.Member) bool { return m.Name == s.Name && peer.Overlap(m.PeerURLs, s.PeerURLs) }
+	if s.Region != "" && s.stated != 0 && slices.ContainsFunc(a.Members, isSelf) {
+		return true
+	}
 	isSeed := func(h state.Holder) bool { return peer.Overlap(h.PeerURLs, s.Seeds) }
 	hadASeed := slices.ContainsFunc(a.Members, func(m state.Member) bool {
 		return peer.Overlap(m.PeerURLs, s.Seeds) || slices.ContainsFunc(m.Formerly, isSeed)

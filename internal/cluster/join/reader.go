@@ -77,7 +77,7 @@ func (o *Outpost) serveReminder(_ context.Context, _ peer.Identity, body []byte)
 	now := situation{Settings: o.Settings, stated: o.store.ExpectedID()}
 	var caller answer
 	caller.Cluster, caller.Store, caller.Members, caller.Token = got.Cluster, got.Store, got.Members, got.Token
-	if now.foreign(caller) || now.evidenceFor(caller, nil) < hasItsPlace || !now.isHeirIn(caller) {
+	if now.foreign(caller) || now.evidenceFor(caller, nil) < hasItsPlace || !now.hasRoleIn(caller) {
 		return nil, nil
 	}
 	// The other region's leader may not have heard yet that this one has taken over.

@@ -3,7 +3,8 @@ package join
 // Members do not dial a voter that was replaced, and all whom it knows may have been replaced since. It could return on
 // an old or empty disk, and find nobody to tell it. So the leader keeps calling its address. That may have passed to
 // another store, so only a replica that is known to be of this one takes the call for an invitation.
-// The leader also calls an absent heir, which may follow another cluster and so take no invitation (reader.go).
+// The leader also calls an absent heir, or any absent member in a region. On an empty disk, those may have followed
+// another cluster, and then take no invitation (reader.go).
 
 import (
 	"context"
@@ -27,10 +28,11 @@ func (j *Joiner) RemindReplaced(ctx context.Context, leads func() bool, linked f
 	for pause := reminderRest; wait.Beat(ctx, pause); {
 		pause = reminderRest
 		members := j.store.Identity().Members
-		absentHeirs := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool {
-			return len(m.Formerly) == 0 || linked(m.ID) || j.store.Forked() // the heir may have left for a chosen rival
+		absent := slices.DeleteFunc(slices.Clone(members), func(m state.Member) bool {
+			mayFollow := len(m.Formerly) > 0 || j.Region != ""
+			return !mayFollow || linked(m.ID) || j.store.Forked() // it may have left for a rival that was chosen
 		})
-		urls := append(j.vacatedURLs(members), j.othersURLs(nil, absentHeirs)...)
+		urls := append(j.vacatedURLs(members), j.othersURLs(nil, absent)...)
 		if len(urls) == 0 || !leads() {
 			continue
 		}

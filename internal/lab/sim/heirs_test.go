@@ -124,6 +124,31 @@ func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T
 	}
 }
 
+// With a region, any voter's empty disk follows a cluster in which it has no place.
+//
+// Promises: join-7.
+func TestAVoterWithARegionDoesNotStayWithATrialRestore(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		trial, early, others := o.newMachine("trial"), o.machines[0], o.machines[1:]
+		for _, m := range o.machines {
+			m.config.Region, m.config.Follow = "east", []string{trial.PeerURL()}
+			m.config.InitialCluster = foundersOf(o.machines...)
+		}
+		o.install(torture.Load{})
+		path, _ := o.backUp()
+		o.restoreOnSome(path, []*machine{trial})
+		saved := o.write(early)
+		o.crash(o.machines...)
+		o.wipe(early)
+		o.start(early)
+		time.Sleep(foundingTime)
+		o.start(others...)
+		o.resume(others[0])
+		o.until(early, "return to its place", early.runsAsMember)
+		o.read(saved, early)
+	})
+}
+
 // Promises: join-7.
 func TestAnEmptyReadReplicaFollowsNoStoreWithAnotherToken(t *testing.T) {
 	playStory(t, 0, func(o operator) {

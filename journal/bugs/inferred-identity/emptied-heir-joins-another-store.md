@@ -20,6 +20,6 @@
 
 **Second fix.** A disk that was a member's follows another cluster only if that has most of its voters' places, or of a registered region's. A trial's lineage proves nothing, since it lists the cluster that it was copied from.
 An empty disk has no such evidence, so the leader keeps calling an absent heir across clusters, and the heir then quarantines the other cluster's disk and returns. Only a leader calls: a lone member may be left over from before a restore.
-`TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore` (sim) failed both ways without that.
+`TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore` (sim) failed both ways without that. Any voter with `--region` could stray in the same way, and is called too: `TestAVoterWithARegionDoesNotStayWithATrialRestore` failed without it.
 
 **Left.** While its own cluster has no leader or is out of reach, an heir on an empty disk answers from the cluster that its settings describe. Its disk, settings and messages are then those of a new read replica of that cluster.
