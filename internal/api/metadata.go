@@ -35,11 +35,16 @@ func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 		name = commonName(call)
 	}
 	c := auth.Present(token, name)
-	if token == "" && name != "" && call.HasURI() && s.replica.Version() >= compat.Seventh {
+	if s.passesOverURI(call) && s.replica.Version() >= compat.Seventh {
 		return c.UnlessBlocked(identity.Certified(call))
 	}
 	s.tokens.Use(c)
 	return c
+}
+
+// passesOverURI reports whether a call goes by the common name of a certificate that also has a URI.
+func (s *server) passesOverURI(call *rpc.Stream) bool {
+	return call.HasURI() && s.clientCertAuth && !s.outsiders.URIs && tokenOf(call) == "" && commonName(call) != ""
 }
 
 // namesQuickly reports whether credentialOf may be called on a poller.

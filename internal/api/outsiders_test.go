@@ -44,7 +44,12 @@ func startFleet(t *testing.T, size int) fleet {
 
 func (f fleet) access(args ...string) string {
 	f.t.Helper()
-	args = append(append([]string{"access"}, args...), "--endpoints", f.Node(0).ClientURL, "--user", "root:"+password)
+	return f.operate(append([]string{"access"}, args...)...)
+}
+
+func (f fleet) operate(args ...string) string {
+	f.t.Helper()
+	args = append(args, "--endpoints", f.Node(0).ClientURL, "--user", "root:"+password)
 	output, err := exec.CommandContext(f.ctx, clustertest.Binary(f.t), args...).CombinedOutput()
 	if err != nil {
 		f.t.Fatalf("%q: %v: %s", args, err, output)
@@ -140,9 +145,14 @@ func TestOpenStreamsEndWithTheirJWTItsKeyOrItsName(t *testing.T) {
 
 // startCertifiedFleet also returns a way to make a client whose certificate has a common name and URIs.
 func startCertifiedFleet(t *testing.T, flags ...string) (fleet, func(string, ...string) *clientv3.Client) {
+	f := fleet{harness: start(t, cluster.Options{Size: 1})}
+	return f, f.restartWithCertificates(nil, flags...)
+}
+
+func (f fleet) restartWithCertificates(env []string, flags ...string) func(string, ...string) *clientv3.Client {
+	t := f.t
 	authority, address := certstest.Authority(t, "authority"), "https://"+clustertest.FreeAddress(t)
 	own := authority.Issue(t, "replica")
-	f := fleet{harness: start(t, cluster.Options{Size: 1})}
 	root := f.client(f.Node(0))
 	must(root.RoleAdd(f.ctx, "fleet"))
 	f.enableAuth(root)
@@ -153,9 +163,9 @@ func startCertifiedFleet(t *testing.T, flags ...string) (fleet, func(string, ...
 	f.expect("start", n.StartWith(append(flags,
 		"--listen-client-urls", n.ClientURL+","+address, "--cert-file", own.CertFile, "--key-file", own.KeyFile,
 		"--trusted-ca-file", authority.CertFile, "--client-cert-auth",
-	), nil), nil)
+	), env), nil)
 	f.expect("start", n.WaitHealthy(f.ctx), nil)
-	return f, func(name string, uris ...string) *clientv3.Client {
+	return func(name string, uris ...string) *clientv3.Client {
 		secure := authority.Issue(t, name, uris...).Trusting(authority)
 		return f.clientWith(clientv3.Config{Endpoints: []string{address}, TLS: secure})
 	}

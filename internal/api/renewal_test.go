@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -14,10 +15,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/admin"
+	"github.com/swapline/swapline/internal/api/v3lockpb"
 	"github.com/swapline/swapline/internal/certs/certstest"
 	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/cluster/clustertest"
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/serve/identity/identitytest"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -36,8 +39,8 @@ func TestAWatchIsToldHowFarItGotBeforeItsJWTEnds(t *testing.T) {
 	}
 }
 
-// Promises: access-3, watch-2.
-func TestAClientIsMovedBeforeItsCertificateExpires(t *testing.T) {
+// connectBriefly starts a replica, and connects to it with a certificate that is soon to expire.
+func connectBriefly(t *testing.T) (harness, *grpc.ClientConn) {
 	authority, address := certstest.Authority(t, "authority"), clustertest.FreeAddress(t)
 	own, h := authority.Issue(t, "replica"), start(t, cluster.Options{Size: 1})
 	n := h.Node(0)
@@ -50,7 +53,33 @@ func TestAClientIsMovedBeforeItsCertificateExpires(t *testing.T) {
 
 	brief := authority.IssueUntil(t, "machine", time.Now().Add(12*time.Second)).Trusting(authority)
 	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(credentials.NewTLS(brief))))
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
+	return h, conn
+}
+
+// The replica should end the call in good time, and keep its place for a retry on a new connection.
+func TestAWaitingLockCallIsMovedBeforeItsCertificateExpires(t *testing.T) {
+	h, conn := connectBriefly(t)
+	holder, name := h.client(h.Node(0)), []byte("lock")
+	request := func() *v3lockpb.LockRequest {
+		return &v3lockpb.LockRequest{Name: name, Lease: int64(must(holder.Grant(h.ctx, 600)).ID)}
+	}
+	must(v3lockpb.NewLockClient(holder.ActiveConnection()).Lock(h.ctx, request()))
+	_, err := v3lockpb.NewLockClient(conn).Lock(h.ctx, request())
+	if status.Code(err) != codes.Unavailable {
+		t.Fatalf("the call ended with %v", err)
+	}
+	var fault error
+	if !strings.Contains(err.Error(), "about to expire") {
+		fault = fmt.Errorf("the call was cut off at the expiry: %w", err)
+	}
+	knownbug.Fails(t, fault)
+}
+
+// Promises: access-3, watch-2.
+func TestAClientIsMovedBeforeItsCertificateExpires(t *testing.T) {
+	h, conn := connectBriefly(t)
+	n := h.Node(0)
 	reached, err := h.progressUntilTheEnd(must(pb.NewWatchClient(conn).Watch(h.ctx)), "quiet", func() {
 		must(h.client(n).Put(h.ctx, "busy", "v"))
 	})

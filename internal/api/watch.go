@@ -52,6 +52,7 @@ func (s watchService) Watch(stream pb.Watch_WatchServer) error {
 		}
 	}
 	watches := hub.Open(sink)
+	s.moveAtVersion7(stream.Context(), call, watches)
 	defer s.streams.noteWatches(call, watches)
 	return s.streams.park(call, func() error {
 		request, err := stream.Recv()

@@ -38,6 +38,16 @@ func (d dependents) set(s *Stream, rights auth.Permissions) {
 	}
 }
 
+// lists reports whether a change to any source of these permissions would find the stream.
+func (d dependents) lists(s *Stream, rights auth.Permissions) bool {
+	for source := range rights.Sources {
+		if _, listed := d[source][s]; !listed {
+			return false
+		}
+	}
+	return true
+}
+
 // A permit says whether a credential may have a new watcher.
 type permit struct {
 	credential state.Credential
@@ -60,7 +70,8 @@ func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) permi
 }
 
 // authorize ties a new watcher to the permissions in the file, so that it ends with them.
-// It is not sure if the file is older than the hub's checkpoint, or too old to have the grant.
+// It is not sure if the file is older than the hub's checkpoint, or too old to have the grant,
+// or if the stream's caller has gained a role.
 func (s *Stream) authorize(judged permit, w *watcher) (sure bool, _ error) {
 	view := s.hub.opts.Pin()
 	defer view.Release()
@@ -77,6 +88,8 @@ func (s *Stream) authorize(judged permit, w *watcher) (sure bool, _ error) {
 	}
 	if len(s.watchers) == 0 { // else the others may still await a check for a role that is gone by now
 		s.hub.dependents.set(s, rights)
+	} else if sure && !s.hub.dependents.lists(s, rights) {
+		sure, s.hub.unsettled = false, true // a check of the whole stream lists it under its new role
 	}
 	return sure, nil
 }

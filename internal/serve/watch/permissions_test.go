@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/state/auth"
 )
 
 // Promises: watch-12.
@@ -53,6 +54,28 @@ func TestLostPermissionEndsTheStreamBeforeTheNextEvent(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Promises: watch-12.
+func TestAWatcherEndsWithARoleThatCameAfterItsStreamOpened(t *testing.T) {
+	f := newFixture(t, 0)
+	c := f.connect(withReader(f))
+	c.watch(key("a"))
+	f.Do(&pb.AuthRoleAddRequest{Name: "extra"})
+	f.Do(&pb.AuthRoleGrantPermissionRequest{Name: "extra", Perm: &authpb.Permission{Key: []byte("x")}})
+	pattern := auth.Rule{Kind: auth.Names, Role: "extra", Text: "mach*"}
+	f.Apply(state.ChangeRule(state.Server, auth.RuleChange{Rule: pattern}))
+	f.settle()
+	c.watch(key("x"))
+	f.Do(put("x", "open"))
+	c.expect("2 PUT x=open")
+
+	f.Apply(state.ChangeRule(state.Server, auth.RuleChange{Rule: pattern, Remove: true}))
+	f.Do(put("x", "secret"))
+	c.expectProgress(2)
+	if got := c.awaitEnd(); !errors.Is(got, ErrResume) {
+		t.Errorf("the stream ended with %v", got)
 	}
 }
 

@@ -37,3 +37,5 @@
 | [expiring-authority-raises-no-alert](expiring-authority-raises-no-alert.md) | A CA that was about to expire raised no alert | fixed |
 | [blocked-machine-writes-under-its-common-name](blocked-machine-writes-under-its-common-name.md) | A blocked machine wrote under its common name, at a replica that did not read URIs | fixed |
 | [renewed-peer-certificates-depose-the-leader](renewed-peer-certificates-depose-the-leader.md) | Peer certificates that were renewed in time still cost elections | fixed |
+| [waiting-lock-fails-though-the-certificate-was-renewed](waiting-lock-fails-though-the-certificate-was-renewed.md) | A waiting Lock call fails though the certificate was renewed in time | open |
+| [watch-from-before-version-7-outlives-a-blocked-uri](watch-from-before-version-7-outlives-a-blocked-uri.md) | A watch from before cluster version 7 outlived the block of its URI | fixed |

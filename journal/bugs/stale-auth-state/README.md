@@ -16,3 +16,4 @@
 | [token-use-forgotten-at-stop](token-use-forgotten-at-stop.md) | A replica that stopped forgot the last uses of tokens | open in part |
 | [tokens-in-use-end-when-a-voter-returns](tokens-in-use-end-when-a-voter-returns.md) | Tokens in use ended when a second voter returned | fixed |
 | [new-token-escapes-read-limits](new-token-escapes-read-limits.md) | At a lagging replica, a new login had no limit on its reads | fixed |
+| [watch-outlives-a-role-that-came-by-a-later-bind](watch-outlives-a-role-that-came-by-a-later-bind.md) | A watch outlived a role that came by a later `access bind` | fixed |
