@@ -87,6 +87,9 @@ func (c *snapshotStatusCommand) describeArchive(ctx context.Context) error {
 			fmt.Printf("gap         after revision %d, before %d\n", s.Spans[i-1].To.Revision, span.From.Revision)
 		}
 		fmt.Printf("restorable  %v to %v, in era %d\n", span.From, span.To, span.Era)
+		if span.InJob {
+			fmt.Println("            A large write was under way at its start, and a restore to there finishes it.")
+		}
 	}
 	for _, doubt := range s.Doubts {
 		fmt.Printf("unclear     %v, as the archiver's clock was set back: restore those by revision\n", doubt)

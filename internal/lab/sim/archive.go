@@ -67,8 +67,8 @@ func (o operator) checkArchive() {
 	span := pick(o.random, status.Spans)
 	revision := span.To.Revision - o.random.Int64N((span.To.Revision-span.From.Revision)*9/10+1)
 	target := o.pointIn(span, revision)
-	if revision == span.From.Revision {
-		revision++ // the span's base may have begun a large write, which a restore to its time finishes
+	if revision == span.From.Revision && span.InJob {
+		revision++ // a restore to the base's time finishes its large write
 	}
 	if got, _, err := o.restoreArchive(dir, target); err == nil && got.Header.Revision > revision {
 		o.must(fmt.Errorf("a restore to revision %d gave %d", revision, got.Header.Revision))

@@ -18,7 +18,9 @@ import (
 
 // revertWithMemory has a bare majority save a write. All but one of those go back with their counters, and go on
 // with the voters that were behind. When that one returns, nobody may answer until an operator has chosen.
-func (o operator) revertWithMemory() { o.revertWithMemoryBeside(func(keeper *machine) { o.start(keeper) }) }
+func (o operator) revertWithMemory() {
+	o.revertWithMemoryBeside(func(keeper *machine) { o.start(keeper) })
+}
 
 // revertWithMemoryBeside takes the way in which the voter with the write returns.
 func (o operator) revertWithMemoryBeside(bringBack func(keeper *machine)) {

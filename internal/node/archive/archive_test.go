@@ -281,6 +281,9 @@ func TestABaseWithAJobInItRestoresNoLaterRevisionThanWasAskedFor(t *testing.T) {
 	if got, err := restore(t, dir, fmt.Sprint(files[0].end.Revision)); err == nil || !strings.Contains(err.Error(), "a base that was taken afterwards") {
 		t.Errorf("got %.20q and %v", got, err)
 	}
+	if status, _ := Inspect(t.Context(), Dir(dir), new(Progress)); len(status.Spans) != 1 || !status.Spans[0].InJob {
+		t.Errorf("its status is %+v", status)
+	}
 	if got, err := restore(t, dir, files[0].end.Time.Format(time.RFC3339Nano)); got != fmt.Sprint(files[0].end.Revision+1, ":") {
 		t.Errorf("its time gave %.20q and %v", got, err)
 	}

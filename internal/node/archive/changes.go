@@ -87,19 +87,22 @@ func (c *changes) historyAt(index uint64) epoch.History {
 	return h
 }
 
-// An outline is what a plan keeps of a file of changes.
+// An outline is what a plan keeps of a file.
 type outline struct {
 	// start and end are the histories before and after its entries.
 	start, end epoch.History
 	// outrunsName is set if a restore to the time in its name would leave some of them out.
 	outrunsName bool
 	skips       []skip
+	// inJob, which is all that a base has, is set if it was taken during a large write.
+	inJob bool
 }
 
 func (c *changes) outline(f file) outline {
-	return outline{c.start, c.historyAt(f.end.Index), slices.ContainsFunc(c.stretches, func(s stretch) bool {
+	outruns := slices.ContainsFunc(c.stretches, func(s stretch) bool {
 		return len(s.entries) > 0 && (!s.noted || s.point.Time.After(f.end.Time))
-	}), c.skips()}
+	})
+	return outline{start: c.start, end: c.historyAt(f.end.Index), outrunsName: outruns, skips: c.skips()}
 }
 
 // extend returns a history after the committed entries that follow it.

@@ -61,17 +61,22 @@ func (r *reading) local(ctx context.Context, base file) (string, error) {
 	return path, r.noting(err)
 }
 
-func (r *reading) checkBase(ctx context.Context, base file) error {
+func (r *reading) checkBase(ctx context.Context, base file) (found outline, err error) {
+	var path string
 	if dir, inPlace := r.source.(Dir); inPlace {
-		return backup.CheckDigest(ctx, filepath.Join(string(dir), base.name()))
+		path = filepath.Join(string(dir), base.name())
+	} else {
+		r.holding.Lock()
+		defer r.holding.Unlock()
+		path, err = r.local(ctx, base)
 	}
-	r.holding.Lock()
-	defer r.holding.Unlock()
-	path, err := r.local(ctx, base)
-	if err != nil {
-		return err
+	if err == nil {
+		err = backup.CheckDigest(ctx, path)
 	}
-	return backup.CheckDigest(ctx, path)
+	if err == nil {
+		found.inJob, err = backup.HasJob(path)
+	}
+	return found, err
 }
 
 // A loaded file is ready to be applied, unless it has a fault.

@@ -137,7 +137,7 @@ type reading struct {
 	files   catalog
 	// faults has an entry for each file that has been read, which is nil if the file is intact.
 	faults map[file]error
-	// outlines has one for each intact file of changes.
+	// outlines has one for each intact file.
 	outlines map[file]outline
 	// nextPoint has the era and the entries that were last found to lead to a point, which is its end.
 	nextPoint file
@@ -187,7 +187,7 @@ func (r *reading) check(ctx context.Context, files []file) (intact bool, _ error
 		reads.Go(func() error {
 			defer r.progress.done.Add(1)
 			if f.kind == kindBase {
-				faults[i] = r.checkBase(ctx, f)
+				outlines[i], faults[i] = r.checkBase(ctx, f)
 			} else if content, err := r.changes(ctx, f); err != nil {
 				faults[i] = err
 			} else {

@@ -69,9 +69,10 @@ func (r *reading) requireUnskipped(t Target, links chain) error {
 func (r *reading) spans() (spans []Span) {
 	for _, links := range r.intact().runs() {
 		span := spanOf(links[0], links.end())
+		span.InJob = r.outlines[links[0]].inJob
 		for _, s := range r.skipsIn(links) {
 			before := span
-			before.To, span.From = s.from, s.to
+			before.To, span.From, span.InJob = s.from, s.to, false
 			spans = append(spans, before)
 		}
 		spans = append(spans, span)

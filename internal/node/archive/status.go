@@ -15,10 +15,12 @@ type Span struct {
 	Era     uint64 `json:"era"`
 	From    Point  `json:"from"`
 	To      Point  `json:"to"`
+	// InJob is set if a large write was under way at From. A restore to there finishes it, and so passes that revision.
+	InJob bool `json:"inJob,omitempty"`
 }
 
 func spanOf(base file, to Point) Span {
-	return Span{strconv.FormatUint(base.cluster, 16), base.era, base.end, to}
+	return Span{Cluster: strconv.FormatUint(base.cluster, 16), Era: base.era, From: base.end, To: to}
 }
 
 // runs returns the longest chain from each base that no earlier chain passes.

@@ -22,6 +22,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/storage/backend"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
@@ -52,6 +53,16 @@ func CheckDigest(ctx context.Context, path string) error {
 		return err
 	}
 	return s.file.Close()
+}
+
+// HasJob reports whether a backup was taken during a large write, which a restore finishes.
+func HasJob(path string) (bool, error) {
+	image, err := backend.OpenFile(path)
+	if err != nil {
+		return false, err
+	}
+	job, err := state.JobIn(image)
+	return job != 0, errors.Join(err, image.Close())
 }
 
 // A source is an open backup or etcd snapshot.
