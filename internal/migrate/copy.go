@@ -57,7 +57,7 @@ func (k *keyCopier) copySnapshot(ctx context.Context) error {
 		}
 	}
 	k.cleared.Store(doubts)
-	k.trust(ctx, running, k.mark().Revision)
+	k.trust(ctx, running)
 	k.opts.Logger.Info("copied a snapshot of etcd, and following it", "revision", k.mark().Revision)
 	return k.update(ctx, func(r *state.Migration) error { r.Phase, r.Revision = state.Following, origin; return nil })
 }

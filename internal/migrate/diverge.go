@@ -78,7 +78,7 @@ func (m *mirror) vetSnapshot(ctx context.Context, s snapshot) error {
 	case err != nil:
 	case s.Floor() <= shown || m.restoredSince(s, shown):
 		err = eachLostPut(ctx, view, s, func(_ []byte, revision int64) error { return otherRevision(revision) })
-	case s.proven < shown && !m.Blank(): // no client has seen a blank mirror, so that may follow any history
+	case s.mayBeRestored && !m.Blank(): // no client has seen a blank mirror, so that may follow any history
 		err = requireNoVanishedKey(ctx, view, s)
 	}
 	view.Release()
@@ -98,15 +98,12 @@ func eachLostPut(
 	})
 }
 
-// requireNoVanishedKey fails if a snapshot has no trace of a key that was put after the proven revision.
-// etcd may have deleted it and compacted the deletion, or a restore may have lost it.
-// Nothing tells which, so the mirror does not guess.
+// requireNoVanishedKey fails if a snapshot has no trace of one of the mirror's keys. etcd may have deleted the key
+// and compacted the deletion, or a restore may have lost it. Nothing tells which, so the mirror does not guess.
 func requireNoVanishedKey(ctx context.Context, view *backend.View, s snapshot) error {
 	vanished := map[string]bool{}
-	err := eachLostPut(ctx, view, s, func(key []byte, revision int64) error {
-		if revision > s.proven {
-			vanished[string(key)] = true
-		}
+	err := eachLostPut(ctx, view, s, func(key []byte, _ int64) error {
+		vanished[string(key)] = true
 		return nil
 	})
 	if err != nil || len(vanished) == 0 {
@@ -119,7 +116,7 @@ func requireNoVanishedKey(ctx context.Context, view *backend.View, s snapshot) e
 	if err != nil || len(vanished) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w, or may have: while the copy was away, %d keys went with no trace",
+	return fmt.Errorf("%w, or may have: its process may have changed in a gap, and %d keys went with no trace",
 		etcd.ErrGoneBack, len(vanished))
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -222,8 +221,8 @@ func (m *mirror) scratchFile() (*os.File, error) {
 // A snapshot is one that etcd has just sent.
 type snapshot struct {
 	backup.EtcdSnapshot
-	// proven is the revision through which its member is known to have the mirror's history.
-	proven int64
+	// mayBeRestored is set unless its member is known to have run all along since it had the mirror's history.
+	mayBeRestored bool
 }
 
 func (m *mirror) withSnapshot(
@@ -235,15 +234,13 @@ func (m *mirror) withSnapshot(
 	}
 	defer file.Close()
 	buffer := bufio.NewWriterSize(file, entryBytes)
-	proven, err := m.etcd.Snapshot(ctx, buffer, progress)
+	mayHaveGoneBack, err := m.etcd.Snapshot(ctx, buffer, progress)
 	if err := cmp.Or(err, buffer.Flush()); err != nil {
 		return fmt.Errorf("fetch a snapshot: %w", err)
 	}
-	if m.cleared.Load() >= m.etcd.Doubts() { // no connection has broken since the last comparison
-		proven = math.MaxInt64
-	}
+	inDoubt := m.cleared.Load() < m.etcd.Doubts() // or else no connection has broken since the last comparison
 	return backup.ReadEtcd(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), func(s backup.EtcdSnapshot) error {
-		return read(snapshot{s, proven})
+		return read(snapshot{s, inDoubt && mayHaveGoneBack})
 	})
 }
 

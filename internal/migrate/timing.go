@@ -19,6 +19,8 @@ const (
 	// doubtPause lies between two looks at whether a comparison has ended, and trustPause between two at etcd's processes.
 	doubtPause = 10 * time.Millisecond
 	trustPause = 10 * time.Second
+	// A rollback with memory to within markPause of the copy's last change can pass for none.
+	markPause = 200 * time.Millisecond
 )
 
 // For follow.go.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
 	"github.com/swapline/swapline/internal/state"
@@ -16,7 +17,6 @@ import (
 )
 
 // marksFile has [etcd.Marks] as JSON. It is not synced: to lose it only brings more doubt.
-// Release 6 kept times of start under the same name, which read as none.
 const marksFile = "etcd-processes.json"
 
 func (m *mirror) marksPath() string { return filepath.Join(m.opts.Store.Dir.Path(), marksFile) }
@@ -30,12 +30,30 @@ func (m *mirror) recallTrust() {
 	}
 }
 
-// trust takes processes that were seen before etcd was found to have the mirror's history through a revision.
-func (m *mirror) trust(ctx context.Context, seen etcd.Processes, revision int64) {
+// trust takes processes that were seen before etcd was found to have the mirror's history.
+func (m *mirror) trust(ctx context.Context, seen etcd.Processes) {
 	m.trusting.Lock()
 	defer m.trusting.Unlock()
 	m.etcd.Trust(seen)
-	m.etcd.LeaveMarks(ctx, seen, fmt.Sprintf("swapline-%x", m.opts.Store.Identity().Member), revision)
+	m.etcd.LeaveMarks(ctx, seen, fmt.Sprintf("swapline-%x", m.opts.Store.Identity().Member))
+	m.saveMarks()
+}
+
+// keepMarking has the marks follow the mirror's changes for so long, so that a rollback of any of those shows.
+func (m *mirror) keepMarking(ctx context.Context, duration time.Duration, marked int64) {
+	for end := time.Now().Add(duration); time.Now().Before(end) && wait.Sleep(ctx, markPause) && m.Active(); {
+		if revision := m.mark().Revision; revision != marked {
+			marked = revision
+			m.trusting.Lock()
+			m.etcd.RaiseMarks(ctx)
+			m.saveMarks()
+			m.trusting.Unlock()
+		}
+	}
+}
+
+// saveMarks needs m.trusting.
+func (m *mirror) saveMarks() {
 	encoded, err := json.Marshal(m.etcd.Marks())
 	if err == nil {
 		err = os.WriteFile(m.marksPath()+".new", encoded, 0o600)
@@ -55,10 +73,10 @@ func (m *mirror) tendTrust(ctx context.Context, confirm func(context.Context) er
 		asking, cancel := context.WithTimeout(ctx, lookLimit)
 		seen, revision := m.etcd.Processes(asking), m.mark().Revision
 		if confirm(asking) == nil {
-			m.trust(ctx, seen, revision)
+			m.trust(ctx, seen)
 		}
 		cancel()
-		wait.Sleep(ctx, trustPause)
+		m.keepMarking(ctx, trustPause, revision)
 	}
 	if !m.Active() {
 		_ = os.Remove(m.marksPath()) // there may be none

@@ -90,3 +90,15 @@ func TestAnEtcd35ThatTakesRequestsAsLargeAsItsRoomIsNotFenced(t *testing.T) {
 	m.cut("--ignore-clients")
 	m.requireFenced(m.client(m.etcd), 1)
 }
+
+// Promises: move-2.
+func TestAKeyThatIsPutJustBeforeAGapAndDeletedInItEndsNoMigration(t *testing.T) {
+	m := newMove(t, cluster.Options{Size: 1})
+	m.follow(1)
+	m.ok(m.client(m.ours).Put(m.ctx, "lock", ""))
+	m.ours.KillAll()
+	m.ok(m.client(m.etcd).Delete(m.ctx, "lock"))
+	m.writeAndCompact("later", 3)
+	m.check(m.ours.StartAll())
+	m.requireWritesSoon()
+}

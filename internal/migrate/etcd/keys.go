@@ -115,10 +115,10 @@ func (c *Cluster) FloorBetween(ctx context.Context, low, high int64) (_ int64, f
 }
 
 // Snapshot writes a snapshot that has all that etcd acknowledged before the call. It tells progress how many bytes have come, of how many.
-// It returns the revision through which the member that sent it is known to have the mirror's history, or zero.
+// It reports whether the member that sent it may have gone back since it was last known to have the mirror's history.
 func (c *Cluster) Snapshot(
 	ctx context.Context, to io.Writer, progress func(received, total int64),
-) (proven int64, _ error) {
+) (mayHaveGoneBack bool, _ error) {
 	err := c.use(ctx, func(ctx context.Context, m *member) error {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
@@ -131,7 +131,7 @@ func (c *Cluster) Snapshot(
 		for received := int64(0); err == nil; silence.Reset(snapshotSilence) {
 			var piece *pb.SnapshotResponse
 			if piece, err = stream.Recv(); errors.Is(err, io.EOF) {
-				proven = c.provenThrough(ctx, m)
+				mayHaveGoneBack = c.mayHaveGoneBack(ctx, m)
 				return nil
 			} else if err == nil {
 				received += int64(len(piece.Blob))
@@ -141,5 +141,5 @@ func (c *Cluster) Snapshot(
 		}
 		return cmp.Or(context.Cause(ctx), err)
 	})
-	return proven, err
+	return mayHaveGoneBack, err
 }

@@ -1,26 +1,38 @@
 package etcd
 
 // A machine that is rolled back with its memory keeps its process's time of start, so that alone proves nothing.
-// But etcd counts calls by a label that the caller chooses, in memory. Each voter adds to a count of its own whenever
-// a process is known to have the mirror's history. If the count is still there, so is the history up to that moment.
+// But etcd counts calls in memory, by a label that the caller chooses. Each voter keeps adding to a count of its own
+// in each process that is known to have the mirror's history. One that still has the count has not gone back.
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	dto "github.com/prometheus/client_model/go"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 )
 
-// A Mark has been left in a process of etcd that had the mirror's history through a revision.
+// A Mark has been left in a process of etcd that had the mirror's history.
 type Mark struct {
-	Label    string
-	Count    float64
-	Revision int64
+	Label string
+	Count float64
 	// Started tells that process from an earlier one, whose count may be higher.
 	Started float64
+	// connection is the one on which it was left, or zero if that is gone. No rollback leaves it unbroken.
+	connection int64
+}
+
+// UnmarshalJSON also takes what release 6 noted, which was only the time of start.
+func (m *Mark) UnmarshalJSON(stored []byte) error {
+	if json.Unmarshal(stored, &m.Started) == nil {
+		return nil
+	}
+	type plain Mark
+	return json.Unmarshal(stored, (*plain)(m))
 }
 
 // Marks has the last of each member, by its URL.
@@ -46,45 +58,67 @@ func (c *Cluster) Recall(marks Marks) {
 	}
 }
 
-// LeaveMarks takes processes that were seen before etcd was found to have the mirror's history through a revision.
+// LeaveMarks takes processes that were seen before etcd was found to have the mirror's history.
 // No other caller may use the label.
-func (c *Cluster) LeaveMarks(ctx context.Context, seen Processes, label string, revision int64) {
+func (c *Cluster) LeaveMarks(ctx context.Context, seen Processes, label string) {
 	ctx, cancel := context.WithTimeout(ctx, 2*processLimit)
 	defer cancel()
 	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
 		if seen.running[i].started != 0 {
-			c.leaveMark(ctx, c.members[i], seen.running[i], Mark{Label: label, Revision: revision})
+			c.leaveMark(ctx, c.members[i], seen.running[i], label)
 		}
 		return nil
 	})
 }
 
 // leaveMark keeps the last one if it fails.
-func (c *Cluster) leaveMark(ctx context.Context, m *member, seen process, mark Mark) {
-	labelled := metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, mark.Label)
-	if _, err := pb.NewMaintenanceClient(m).Status(labelled, new(pb.StatusRequest)); unlessDenied(err) != nil {
+func (c *Cluster) leaveMark(ctx context.Context, m *member, seen process, label string) {
+	if m.callLabelled(ctx, label) != nil {
 		return
 	}
+	mark := Mark{Label: label, Started: seen.started, connection: m.connections.Load()}
 	its, err := c.metricsOf(ctx, m)
-	mark.Count, mark.Started = its.callsLabelled(mark.Label), seen.started
+	mark.Count = its.callsLabelled(label)
 	if err == nil && mark.Count > 0 && processIn(its, m) == seen {
 		m.mark.Store(&mark)
 	}
 }
 
-// provenThrough returns the revision up to which a member's process still has the mirror's history, or zero.
-func (c *Cluster) provenThrough(ctx context.Context, m *member) int64 {
+// RaiseMarks adds to each mark whose connection has lasted.
+// That needs no reading of the metrics, so it can be done often.
+// It must not overlap LeaveMarks.
+func (c *Cluster) RaiseMarks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, processLimit)
+	defer cancel()
+	_ = askEach(ctx, len(c.members), func(ctx context.Context, i int) error {
+		m := c.members[i]
+		mark := m.mark.Load()
+		lasts := func() bool { return m.GetState() == connectivity.Ready && m.connections.Load() == mark.connection }
+		if mark != nil && lasts() && m.callLabelled(ctx, mark.Label) == nil && lasts() {
+			raised := *mark
+			raised.Count++
+			m.mark.Store(&raised)
+		}
+		return nil
+	})
+}
+
+func (m *member) callLabelled(ctx context.Context, label string) error {
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, label)
+	_, err := pb.NewMaintenanceClient(m).Status(ctx, new(pb.StatusRequest))
+	return unlessDenied(err)
+}
+
+// mayHaveGoneBack is false if a member's process still has its last mark.
+func (c *Cluster) mayHaveGoneBack(ctx context.Context, m *member) bool {
 	mark := m.mark.Load()
 	if mark == nil {
-		return 0
+		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, processLimit)
 	defer cancel()
 	its, err := c.metricsOf(ctx, m)
-	if err != nil || processIn(its, m).started != mark.Started || its.callsLabelled(mark.Label) < mark.Count {
-		return 0
-	}
-	return mark.Revision
+	return err != nil || processIn(its, m).started != mark.Started || its.callsLabelled(mark.Label) < mark.Count
 }
 
 func (m metrics) callsLabelled(label string) (count float64) {

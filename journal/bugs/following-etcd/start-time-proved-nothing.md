@@ -8,18 +8,21 @@
 
 **Cause.** A key that had vanished across a compaction was taken for deleted if etcd's process had the same time of start. A rollback with memory keeps that.
 
-**Fix.** etcd counts calls in memory, by a label that the caller chooses (`client-api-version`, from 3.5.0 to 3.7). Every 10 s, once the mirror is confirmed, each voter makes one call under its own label, and notes the count and the mirror's revision.
-A process that still has that count has the history through that revision. A vanished key that was put later, or in a process with no such count, ends the migration.
+**Fix.** etcd counts calls in memory, by a label that the caller chooses (`client-api-version`, from 3.5.0 to 3.7). Every 10 s, once the mirror is confirmed, each voter makes one call under its own label, and notes the count.
+While that connection lasts, it adds one within 200 ms of each change. A process that lacks the noted count has gone back, so a vanished key ends the migration.
+
+**A try that failed.** ed44bda4 marked only every 10 s, and doubted every key that was put since. That left no hole, but a model-run test showed that one short-lived lock then ended a sound migration at a plain restart, which any busy etcd has.
+
+**What is left.** A rollback of etcd's memory to the last 200 ms before the copy went away. Release 6's notes have no count, and are trusted as before until the first mark.
 
 **Options that lost.**
 
 | Option | Why |
 |---|---|
 | End the migration at every gap across a compacted deletion | A sound migration would hardly ever outlast an outage of its voters |
-| Trust the process for all revisions once it has the count | A rollback to the last 10 s before the gap would pass |
+| Mark before each change is stored | It adds a round trip to every write, and only the leader would know the count |
 | Leave the mark as a lease | It is a write that clients can see, and needs copying |
 
-**Cost.** One more call and one more reading of the metrics for each member, voter and 10 s, and a series in etcd's metrics for each voter.
-A sound migration ends if a key from the last 10 s before such a gap is deleted within it.
+**Cost.** For each member and voter: up to five calls a second, one more reading of the metrics in 10 s, and a series in etcd's metrics.
 
-**Test.** `TestAMirrorNoticesARollbackWithMemoryThatLooksLikeADeletion`. `TestARestoreFromBeforeTheMigrationDoesNotEndIt` guards the other side.
+**Test.** `TestAMirrorNoticesARollbackWithMemoryThatLooksLikeADeletion`. `TestAKeyThatIsPutJustBeforeAGapAndDeletedInItEndsNoMigration` guards the other side.
