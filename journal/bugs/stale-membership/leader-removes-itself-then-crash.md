@@ -17,3 +17,6 @@ At first the hand-over counted against the change's 7 s. Once each batch of the 
 
 **Tests.** `TestRemovalOfTheLeaderCountsAsSoonAsItIsReported`, `TestLeaderOfTwoAnswersTheCallThatRemovesItAndExits` (lab/scenarios); `TestLeaderIsRemovedOnSlowDisks` (crashtest);
 `TestALeaderLeavesItsOwnRemovalToItsSuccessor` (raftnode).
+
+**The model-made script that found it** delays every `pwrite` by 300 ms. Since the counter is written by that call too, the removal takes 10 to 11.5 s in place of 8, and the script's 10 s run out.
+A copy that delays only the data directory's files passes, with the removal at 6.6 to 8.0 s, against 6.9 to 7.6 s on release 6 (three runs each).
