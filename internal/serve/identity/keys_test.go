@@ -57,6 +57,16 @@ func TestAKeyIsRemovedWhateverElseTheFileHas(t *testing.T) {
 	}
 }
 
+func TestABlockOfAnotherKindIsNotLeftOutInSilence(t *testing.T) {
+	key := identitytest.NewKey("one")
+	der := must(x509.MarshalPKIXPublicKey(key.Public().Key))
+	text := pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der})
+	text = append(text, pem.EncodeToMemory(&pem.Block{Type: "RSA PUBLIC KEY", Bytes: der})...)
+	if keys, skipped, err := parseKeys(text); len(keys) != 1 || len(skipped) != 1 || err != nil {
+		t.Errorf("it took %d keys, told of %v, and failed with %v", len(keys), skipped, err)
+	}
+}
+
 func TestAReplicaStartsOnceTheLastKeyIsRemoved(t *testing.T) {
 	key := identitytest.NewKey("last")
 	path := trusting(t, key).issuer.KeysFile

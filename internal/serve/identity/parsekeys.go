@@ -5,6 +5,7 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,10 @@ import (
 	"github.com/swapline/swapline/internal/keyfile"
 )
 
-const leastRSABits = 2048
+const (
+	leastRSABits   = 2048
+	publicKeyBlock = "PUBLIC KEY"
+)
 
 var (
 	errSecretKey = errors.New("it is a secret key: give only public keys")
@@ -103,7 +107,7 @@ func parseKeySet(text []byte) (listings []listing, _ error) {
 }
 
 func parsePEM(text []byte) (listings []listing, _ error) {
-	blocks, err := keyfile.Blocks(text, "PUBLIC KEY")
+	blocks, err := keyfile.Blocks(text, publicKeyBlock)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +121,11 @@ func parsePEM(text []byte) (listings []listing, _ error) {
 			l.err = errors.New("its type makes no signatures")
 		}
 		listings = append(listings, l)
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != publicKeyBlock {
+			listings = append(listings, listing{err: fmt.Errorf("its block is a %.40q: convert it to a PUBLIC KEY", block.Type)})
+		}
 	}
 	return listings, nil
 }

@@ -39,3 +39,4 @@
 | [renewed-peer-certificates-depose-the-leader](renewed-peer-certificates-depose-the-leader.md) | Peer certificates that were renewed in time still cost elections | fixed |
 | [waiting-lock-fails-though-the-certificate-was-renewed](waiting-lock-fails-though-the-certificate-was-renewed.md) | A waiting Lock call fails though the certificate was renewed in time | open |
 | [watch-from-before-version-7-outlives-a-blocked-uri](watch-from-before-version-7-outlives-a-blocked-uri.md) | A watch from before cluster version 7 outlived the block of its URI | fixed |
+| [pem-key-of-another-kind-is-dropped-in-silence](pem-key-of-another-kind-is-dropped-in-silence.md) | A PEM block of another kind among the keys for JWTs was dropped in silence | fixed |
