@@ -48,3 +48,9 @@
 | [closed-mirrors-file-is-behind](closed-mirrors-file-is-behind.md) | `Mirror.Close` could leave its file behind | fixed |
 | [registration-hangs](registration-hangs.md) | A test of `Register` hung once | closed by reading |
 | [new-voters-are-missed](new-voters-are-missed.md) | The client missed new voters for two minutes | fixed in part |
+| [put-after-close](put-after-close.md) | A closed registration overwrote its successor | fixed |
+| [etcds-full-store-applies](etcds-full-store-applies.md) | A write that etcd refused for space was applied | fixed |
+| [half-renewed-certificate](half-renewed-certificate.md) | A half-renewed certificate stopped the proxy | fixed |
+| [waiting-writes-end-watches](waiting-writes-end-watches.md) | Waiting writes ended other callers' streams | fixed |
+| [guests-reads-need-a-majority](guests-reads-need-a-majority.md) | Callers on TCP got no serializable read without a majority | fixed |
+| [joined-fragments-keep-a-false-header](joined-fragments-keep-a-false-header.md) | Fragments from two replicas could be joined under a false header | fixed |

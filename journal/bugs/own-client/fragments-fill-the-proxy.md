@@ -10,6 +10,6 @@
 
 **Fix.** They are passed on as they come. After a move among them, the next replica is asked for that watcher alone, and the events that the caller has had are skipped by their count.
 
-**Cost, and what lost.** The same case peaks at 274 MB, which is still above the 115 MB that 2.5 MB a stream would give. A reply that is not in fragments is held whole. A budget for those was not built: gRPC queues a whole message for a slow caller, and does not say when it has left.
+**Cost, and what lost.** The same case peaked at 274 and 336 MB, which is still above the 115 MB that 2.5 MB a stream would give. A reply that is not in fragments is held whole. A budget for those was not built: gRPC queues a whole message for a slow caller, and does not say when it has left.
 
 **Test.** `TestAMoveInTheMiddleOfARevisionRepeatsNoFragment`, which had asserted the holding, and was rewritten.
