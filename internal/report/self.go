@@ -110,7 +110,7 @@ func (r *Self) Unreliable() error {
 	switch {
 	case r.Node == nil && r.HasPlace():
 		return errNoVote
-	case r.Node == nil || r.Node.Proven() && !r.Node.Health.Sick() || r.Node.Status().Learner:
+	case r.Node == nil || r.Node.Proven() && !r.Node.Health.SickAlone() || r.Node.Status().Learner:
 		return nil
 	case !r.Node.Proven():
 		return errUnproven

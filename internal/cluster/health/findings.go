@@ -5,8 +5,8 @@ import "time"
 // findings are the outcome of one Review.
 type findings struct {
 	Report
-	// sick is set from a stall until the replica has recovered.
-	sick bool
+	// sick is set from a stall until the replica has recovered, and sickAlone too if a majority is far quicker.
+	sick, sickAlone bool
 	// behind is set while its applier has work that others had done a moment before it was last in touch.
 	behind                         bool
 	faltering                      bool
@@ -44,8 +44,9 @@ func (j *Judge) Following() bool { return j.fresh().Following }
 // Stalled returns the part of this replica that is stalled now, if any.
 func (j *Judge) Stalled() Part { return j.findings.Load().Stalled }
 
-// Sick reports whether a part of this replica has stalled, and it has yet to recover.
-func (j *Judge) Sick() bool { return j.findings.Load().sick }
+// SickAlone reports whether this voter has yet to recover from a stall beside a majority that is far quicker.
+// Any stall is one beside the quickest voter, but when most are slow the cluster works at their pace.
+func (j *Judge) SickAlone() bool { return j.findings.Load().sickAlone }
 
 // Behind reports whether this replica has a backlog that others have applied. Unlike
 // [Judge.Following], that is still known during an election.

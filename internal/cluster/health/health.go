@@ -75,13 +75,14 @@ type Judge struct {
 	leaving    atomic.Bool
 	drains     atomic.Int64
 
-	mu        sync.Mutex
-	meters    [parts]meter
-	logMeters struct{ syncs, marks meter } // the Log's is the worse of these
-	sickUntil time.Time
-	slowUntil time.Time
-	peers     []*record // in order of ID
-	donor     uint64
+	mu         sync.Mutex
+	meters     [parts]meter
+	logMeters  struct{ syncs, marks meter } // the Log's is the worse of these
+	sickUntil  time.Time
+	slowUntil  time.Time
+	aloneUntil time.Time
+	peers      []*record // in order of ID
+	donor      uint64
 	// places outlast the reports.
 	places map[uint64]Place
 	// newest is how far the cluster has applied.
@@ -170,6 +171,8 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	v.LastSync = max(j.meters[Log].latest, j.meters[Log].stall)
 	voters := j.otherVoters(s.Voters, v.Report)
 	if peers, ok := j.yardstick(s, voters); ok {
+		// A disk that has nothing to sync is no quicker for that.
+		v.Slow = s.Self != 0 && v.LastSync > max(falterLimit, stallFactor*peers.Log)
 		v.Stalled = j.stalledPart(peers)
 		v.faltering = s.Self != 0 && j.meters[Log].stall > max(falterLimit, stallFactor*peers.Log)
 	} else if j.meters[before.Stalled].stall > stallLimit {
@@ -178,10 +181,14 @@ func (j *Judge) review(s Situation, work Work) (before, v *findings) {
 	if v.Stalled != NoPart {
 		j.sickUntil = v.at.Add(recovery)
 	}
+	if v.Stalled != NoPart && j.meters[v.Stalled].stall > stallFactor*voters.majorityPace(v.Stalled) {
+		j.aloneUntil = v.at.Add(recovery)
+	}
+	v.sickAlone = v.at.Before(j.aloneUntil)
 	if v.faltering {
 		j.slowUntil = v.at.Add(recovery)
 	}
-	v.sick, v.Slow = v.at.Before(j.sickUntil), v.at.Before(j.slowUntil)
+	v.sick, v.Slow = v.at.Before(j.sickUntil), v.Slow || v.at.Before(j.slowUntil)
 	v.Fit = v.Following && !v.sick
 
 	if slices.Contains(s.Voters, s.Self) {

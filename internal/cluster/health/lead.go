@@ -1,6 +1,9 @@
 package health
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Prospect says how soon a voter could serve if it took the lead. A higher one is better.
 type Prospect uint8
@@ -27,6 +30,13 @@ func (j *Judge) Claim(id uint64) (_ Prospect, priority uint16) {
 	default:
 		return Ready, p.Priority
 	}
+}
+
+// OutrankedBySlow reports whether a member has a higher priority than this one, and is fit but [Report.Slow].
+func (j *Judge) OutrankedBySlow() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.ContainsFunc(j.peers, func(p *record) bool { return p.Slow && p.fit() && p.Priority > j.Place.Priority })
 }
 
 // ShouldStandLast reports whether this voter should leave an election to the others, if one of them can win it.

@@ -41,8 +41,8 @@ type Report struct {
 	Applied uint64
 	// Fit is set by a member that is following, and has had no stalled part for a while. One that is leaving tells the others that it is not.
 	Fit bool
-	// Slow is set by a member whose log has lately faltered. Writes would wait for several of its syncs if it took
-	// the lead.
+	// Slow is set by a member whose last sync, or a recent one, has faltered. Writes would wait for several of its
+	// syncs if it took the lead.
 	Slow bool
 	// LastSync is how long its last sync took, or the running one if that is longer.
 	LastSync time.Duration

@@ -65,11 +65,14 @@ func (v panel) quickest() (best Pace, found bool) {
 }
 
 // syncTime returns the time within which a majority syncs, or all that are heard from if those are fewer.
-func (v panel) syncTime() time.Duration {
+func (v panel) syncTime() time.Duration { return v.majorityPace(Log) }
+
+// majorityPace is syncTime for a step of any part.
+func (v panel) majorityPace(part Part) time.Duration {
 	var times []time.Duration
 	for _, r := range v.reports {
 		if r.Measured {
-			times = append(times, r.Pace.Log)
+			times = append(times, r.Pace.of(part))
 		}
 	}
 	if len(times) == 0 {

@@ -18,6 +18,8 @@ type preference struct {
 	reached uint64
 	testing bool
 	retest  time.Time
+	// triedDisks is when it last appended an entry only to have the syncs timed.
+	triedDisks time.Time
 }
 
 // review is called inside drive, about once a heartbeat.
@@ -26,6 +28,10 @@ func (p *preference) review(status raft.BasicStatus) {
 	var candidates []uint64
 	if status.RaftState == raft.StateLeader && status.LeadTransferee == raft.None {
 		candidates = p.candidates()
+		newlyOutranked := len(candidates) > 0 && p.outranked.IsZero()
+		if now.Sub(p.triedDisks) > diskTrialPause && (newlyOutranked || n.Health.OutrankedBySlow()) {
+			p.tryDisks(status, now)
+		}
 	}
 	next := p.reached
 	switch {
@@ -40,6 +46,15 @@ func (p *preference) review(status raft.BasicStatus) {
 		n.Succession.begin(next)
 	case next != candidates[0]: // a better one may pass while the hand-over waits
 		p.test(candidates)
+	}
+}
+
+// tryDisks has every voter time a sync, which on an idle cluster none has reason to. A preferred voter's
+// disk may have turned slow since its last, or quick again.
+func (p *preference) tryDisks(status raft.BasicStatus, now time.Time) {
+	n := p.node
+	if n.changes.admitWrites(status) == nil && n.changes.appendMarker() == nil {
+		p.triedDisks = now
 	}
 }
 

@@ -158,6 +158,45 @@ func TestAPreferredVoterWithASlowDiskTakesTheLeadOnceOrIsPassedOver(t *testing.T
 	}
 }
 
+func TestAPreferredVoterOfAnIdleClusterLeadsOnlyOnceItsDiskIsQuick(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		leader, followers := o.settled()
+		preferred, term := followers[0], o.termAt(leader)
+		o.must(preferred.Terminate(o.ctx))
+		preferred.config.Place.Priority = 10
+		slowDisks(time.Second, preferred)
+		o.start(preferred)
+		time.Sleep(time.Minute)
+		if elections := o.termAt(leader) - term; elections != 0 {
+			o.must(fmt.Errorf("there were %d elections", elections))
+		}
+		slowDisks(0, preferred)
+		time.Sleep(10 * time.Second)
+		o.requireLeader("though the preferred voter's disk is quick again", preferred)
+	})
+}
+
+// Promises: slow-4.
+func TestSlowVotersThatEveryCommitNeedsAreReadyBesideAQuickOne(t *testing.T) {
+	playSeeded(t, 1, 5, 0, func(o operator) {
+		leader, followers := o.settled()
+		defer o.writeSteadily(leader)()
+		slowDisks(800*time.Millisecond, followers...)
+		time.Sleep(15 * time.Second)
+		for range 100 {
+			time.Sleep(300 * time.Millisecond)
+			o.must(o.checkHealth(pick(o.random, o.machines)))
+		}
+	})
+}
+
+func (o operator) checkHealth(m *machine) error {
+	return o.call(func(ctx context.Context) error {
+		_, err := pb.NewKVClient(m.conn()).Range(ctx, &pb.RangeRequest{Key: []byte("health")})
+		return err
+	})
+}
+
 func TestAVoterWithAHungDiskIsNotReady(t *testing.T) {
 	playStory(t, 0, func(o operator) {
 		leader, followers := o.settled()
@@ -166,10 +205,7 @@ func TestAVoterWithAHungDiskIsNotReady(t *testing.T) {
 			followers[0].disk.setPlan(plan)
 			time.Sleep(5 * time.Second)
 			for _, m := range o.machines {
-				err := o.call(func(ctx context.Context) error {
-					_, err := pb.NewKVClient(m.conn()).Range(ctx, &pb.RangeRequest{Key: []byte("health")})
-					return err
-				})
+				err := o.checkHealth(m)
 				if hung := m == followers[0] && plan.Rules != nil; hung != (err != nil) {
 					o.must(errors.Join(fmt.Errorf("%s, whose disk hangs: %t, is healthy: %t", m.name, hung, err == nil), err))
 				}

@@ -98,6 +98,26 @@ func TestKeepAlivesWaitForNoSyncInARollingRestartOnSlowDisks(t *testing.T) {
 	})
 }
 
+// Promises: lease-4.
+func TestKeepAlivesWaitForNoSyncInAHandOverBesideAnExcusedVoter(t *testing.T) {
+	const sync = 500 * time.Millisecond
+	playStory(t, 0, func(o operator) {
+		leader, followers := o.settled()
+		lease := o.grant(leader, time.Minute)
+		defer o.writeSteadily(leader)()
+		o.drain(followers[0])
+		slowDisks(sync, o.machines...)
+		time.Sleep(10 * time.Second)
+		slowest := o.slowestRenewal(lease, []*machine{leader, followers[1]}, func() {
+			o.must(o.moveLead(leader, followers[1]))
+			time.Sleep(5 * time.Second)
+		})
+		if slowest > sync {
+			o.must(fmt.Errorf("a keep-alive took %v", slowest))
+		}
+	})
+}
+
 // Its voters can neither all answer nor excuse it until they have elected another.
 func TestKeepAlivesWaitForNoSyncWhenTheLeaderDiesOnSlowDisks(t *testing.T) {
 	const sync = 400 * time.Millisecond

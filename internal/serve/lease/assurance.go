@@ -1,7 +1,7 @@
 package lease
 
 // A member's timers are assured if they allow for every renewal that it could have missed, and if
-// it knows of every end that it has proposed. Only such timers may end a lease, be lent, or speak for the member.
+// it knows of every end that it has proposed. Only such timers may end a lease, be lent, or say what is left of one.
 //
 // They stop being assured at a start, a swap or a hold, which forget the old timers, and when the log excuses
 // the member from direct renewals. They become assured again in one of two ways:
@@ -22,6 +22,8 @@ var ErrUnassured = errors.New("this member's lease timers may have missed a rene
 type assurance struct {
 	// lapses counts the events that have cast doubt on the timers, and mended is how many of them are made up for.
 	lapses, mended uint64
+	// forgot is the number of the last lapse that was no mere excuse.
+	forgot uint64
 	// office is the last term in which this member has taken office.
 	office uint64
 }
@@ -59,12 +61,19 @@ func (t *Timers) InOffice(term uint64) bool {
 	return t.assurance.office == term
 }
 
-// Assured returns the number of the last loan, or ErrUnassured. No timer is shortened while that number stays the same,
-// if it was restarted after the call.
-func (t *Timers) Assured() (era uint32, _ error) {
+// Assured reports whether the timers are.
+func (t *Timers) Assured() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.assurance.holds() {
+	return t.assurance.holds()
+}
+
+// Era returns the number of the last loan. A timer that is restarted after the call is not shortened while that stays
+// the same. It fails if this member may have forgotten an end that it proposed, or a commit. An excuse forgets neither.
+func (t *Timers) Era() (uint32, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.assurance.mended < t.assurance.forgot {
 		return 0, ErrUnassured
 	}
 	return t.era, nil

@@ -49,8 +49,20 @@ func TestAnExcuseDuringALoanCallsForAnother(t *testing.T) {
 		}
 		f.timers.Applied(excusingSelf, 0)
 		time.Sleep(time.Second)
-		if _, err := f.timers.Assured(); !errors.Is(err, ErrUnassured) {
-			f.t.Errorf("after the first loan the timers give %v", err)
+		if f.timers.Assured() {
+			f.t.Error("the timers are assured after the first loan")
+		}
+	})
+}
+
+// Promises: lease-1, lease-2.
+func TestAMemberThatHasForgottenItsTimersVouchesForNothingButAnExcusedOneDoes(t *testing.T) {
+	withTimers(t, func(f *fixture) {
+		f.timers.Applied(excusingSelf, 0)
+		_, excused := f.timers.Era()
+		f.timers.Rebuild()
+		if _, rebuilt := f.timers.Era(); excused != nil || !errors.Is(rebuilt, ErrUnassured) {
+			f.t.Errorf("got %v after an excuse, and %v after a swap", excused, rebuilt)
 		}
 	})
 }

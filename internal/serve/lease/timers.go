@@ -194,6 +194,7 @@ func (t *Timers) beginRebuild() {
 	t.running, t.former = table{}, formerConnections{}
 	t.rebuild = &rebuild{observed: map[int64]bool{}}
 	t.assurance.lapses++
+	t.assurance.forgot = t.assurance.lapses
 	t.wake.Raise()
 }
 

@@ -75,7 +75,7 @@ func (e *Excuses) inUse() bool {
 func (e *Excuses) AwaitOwn(ctx context.Context) {
 	for e.inUse() && disksAreSlow(e.health) && e.health.CanElect() {
 		way, _ := e.routes.Get()
-		if _, err := e.timers.Assured(); err != nil || way.Leading || !wait.Sleep(ctx, directPause) {
+		if !e.timers.Assured() || way.Leading || !wait.Sleep(ctx, directPause) {
 			return
 		}
 	}

@@ -3,8 +3,8 @@ package leasing
 // From the votes for a new leader until its first commit, up to six syncs pass with nobody who could renew a lease.
 // If every member is running, as in a hand-over, no leader is needed. Any member asks all of them, itself too, to:
 //
-//  1. Restart their timers. A member refuses if it has proposed the end of one of the leases, or if its timers
-//     are not assured. So no end is on its way, and whoever leads next counts a full TTL from now.
+//  1. Restart their timers. A member refuses if it has proposed the end of one of the leases, or may have
+//     forgotten that. So no end is on its way, and whoever leads next counts a full TTL from now.
 //  2. Apply all that they know to be committed, and judge the keep-alives. Each commit was first known to one
 //     of them, so the judgement with the highest index allows for every write that has been acknowledged.
 //
@@ -127,7 +127,7 @@ func (d *Direct) askAll(ctx context.Context, members []state.Member, m motion) (
 
 // consider takes the two steps at one member.
 func (d *Direct) consider(ctx context.Context, m motion) (c consent, err error) {
-	if c.era, err = d.timers.Assured(); err != nil {
+	if c.era, err = d.timers.Era(); err != nil {
 		return c, err
 	}
 	if err := d.timers.Restart(m.guess.Index, restartsFor(m.all, m.guess)); err != nil {
@@ -150,7 +150,7 @@ func (d *Direct) consider(ctx context.Context, m motion) (c consent, err error) 
 	if committed == 0 || sumOfIDs(members) != m.members || d.store.Distrusted() || d.migration.Active() {
 		return c, errCannotVouch
 	}
-	if era, err := d.timers.Assured(); err != nil || era != c.era {
+	if era, err := d.timers.Era(); err != nil || era != c.era {
 		return c, lease.ErrUnassured
 	}
 	return c, nil

@@ -166,10 +166,8 @@ func (t *TimeLeft) Serve(ctx context.Context, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.timers != nil && t.store.Version() >= state.ExcusesSince {
-		if _, err := t.timers.Assured(); err != nil { // they could be far too short
-			return nil, err
-		}
+	if t.timers != nil && t.store.Version() >= state.ExcusesSince && !t.timers.Assured() {
+		return nil, lease.ErrUnassured // they could be far too short
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeLeftTimeout)
 	defer cancel()

@@ -33,12 +33,14 @@ A member is excused once it has hung up or been silent for 2 s, even on quick di
 
 ## Without a leader
 
-If *every* member restarts a timer and none has proposed its end, it does not matter who leads next. Each also judges the keep-alives at its own commit index, and the highest counts, since every commit was first known to some member. One that may have forgotten a commit or a proposal is not assured, and refuses.
+If *every* member restarts a timer and none has proposed its end, it does not matter who leads next. Each also judges the keep-alives at its own commit index, and the highest counts, since every commit was first known to some member. One that may have forgotten a commit or a proposal refuses.
 It takes two rounds, which show that no loan came between (`leasing/interregnum.go`). A member that stops on slow disks stays until it is excused, so the two ways leave no gap.
 
 The same with only a majority would need each voter to vet its uncommitted log, and a dead leader's expiry could still commit later. It was not built, so [a crash on slow disks](../../bugs/slow-or-silent-peers/slow-sync-while-a-member-is-down.md) still waits.
 
 **A wrong turn.** Members used to wait until they had applied the leader's index before they restarted timers. A successor that stands hears of no more commits, so in 10 of 25 simulated rolling restarts a keep-alive waited up to 1.7 s. The wait bought nothing: a timer that starts later only runs later.
+
+**A gap,** found by a model-run test on real processes. At first an excused member refused too, so a hand-over beside a drained voter cost leases. An excuse makes a member forget nothing, so it now takes part (`TestKeepAlivesWaitForNoSyncInAHandOverBesideAnExcusedVoter`).
 
 ## Evidence
 
