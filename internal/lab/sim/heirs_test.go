@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/node/backup"
 	"github.com/swapline/swapline/internal/report"
@@ -87,6 +88,31 @@ func TestAnEmptiedHeirRejoinsThoughAnotherClusterHasTheAddressThatItFollows(t *t
 	}
 }
 
+// stopHeirBesideTrial stops all voters, after the one address that an heir follows has passed to a trial restore.
+// That lacks the write.
+func (o operator) stopHeirBesideTrial() (others []*machine, heir *machine, saved marker) {
+	o.install(torture.Load{})
+	path, _ := o.backUp()
+	others, old, trial := o.machines[:2], o.machines[2], o.newMachine("trial")
+	heir = o.startHeirOf(old, old.PeerURL())
+	o.crash(old)
+	o.replace(heir, old, heir)
+	o.restore(path, backup.Options{}, trial)
+	o.startAtAddressOf(old, trial)
+	saved = o.write(heir)
+	o.crash(others[0], others[1], heir)
+	return others, heir, saved
+}
+
+func TestAnEmptiedHeirAnswersFromNoTrialRestoreWhileItsClusterIsDown(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		_, heir, saved := o.stopHeirBesideTrial()
+		o.wipe(heir)
+		o.start(heir)
+		knownbug.Fails(t, o.try(func() { o.watchFor(foundingTime, saved, heir) }))
+	})
+}
+
 // An empty disk cannot know better until its cluster is back. One that it has quarantined does.
 //
 // Promises: join-7, replace-2.
@@ -94,17 +120,7 @@ func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T
 	for name, copied := range map[string]bool{"empty": false, "a copy": true} {
 		t.Run(name, func(t *testing.T) {
 			playStory(t, 0, func(o operator) {
-				o.install(torture.Load{})
-				path, _ := o.backUp()
-				others, old, trial := o.machines[:2], o.machines[2], o.newMachine("trial")
-				heir := o.startHeirOf(old, old.PeerURL())
-				o.crash(old)
-				o.replace(heir, old, heir)
-				o.restore(path, backup.Options{}, trial)
-				o.startAtAddressOf(old, trial)
-
-				saved := o.write(heir)
-				o.crash(others[0], others[1], heir)
+				others, heir, saved := o.stopHeirBesideTrial()
 				if copied {
 					o.must(heir.picture().RestoreCopy())
 					o.start(heir)

@@ -1,6 +1,6 @@
 # A voter that came by a replacement joined another store after losing its disk
 
-**Status:** fixed.
+**Status:** fixed, but for what [no replica can tell](../../../docs/known-issues.md#outside-the-fault-model).
 
 **Found by** a model-run test of replacements on real processes.
 
@@ -22,4 +22,4 @@
 An empty disk has no such evidence, so the leader keeps calling an absent heir across clusters, and the heir then quarantines the other cluster's disk and returns. Only a leader calls: a lone member may be left over from before a restore.
 `TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore` (sim) failed both ways without that. Any voter with `--region` could stray in the same way, and is called too: `TestAVoterWithARegionDoesNotStayWithATrialRestore` failed without it.
 
-**Left.** While its own cluster has no leader or is out of reach, an heir on an empty disk answers from the cluster that its settings describe. Its disk, settings and messages are then those of a new read replica of that cluster.
+**Left.** While its own cluster has no leader or is out of reach, an heir on an empty disk answers from the cluster that its settings describe. Its disk, settings and messages are then those of a new read replica of that cluster. `TestAnEmptiedHeirAnswersFromNoTrialRestoreWhileItsClusterIsDown` is expected to fail.
