@@ -30,9 +30,12 @@ func (s *scene) start() (stop func()) {
 	options := s.Options
 	options.Metrics, options.Logger = prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	s.Shipper = New(options)
-	ctx, stop := context.WithCancel(s.t.Context())
+	ctx, cancel := context.WithCancel(s.t.Context())
 	go s.Run(ctx)
-	return stop
+	return func() {
+		cancel()
+		synctest.Wait()
+	}
 }
 
 // beside returns another cluster's scene with the same bucket.
