@@ -284,3 +284,24 @@ func TestDirectRenewalsEndNoLeaseEarlyAndBringNoneBack(t *testing.T) {
 		})
 	}
 }
+
+// Promises: lease-12.
+func TestALeaseKeepsItsAgeUnderAVoterThatMissedOneDirectRenewal(t *testing.T) {
+	const ttl = 30 * time.Second
+	playStory(t, 0, func(o operator) {
+		leader, followers := o.settled()
+		defer o.writeSteadily(leader)()
+		slowDisks(210*time.Millisecond, o.machines...)
+		abandoned, granted := o.grant(leader, ttl), time.Now()
+		o.slowestRenewal(o.grant(leader, time.Hour), followers[1:], func() {
+			time.Sleep(ttl / 2)
+			followers[0].Pause()
+			time.Sleep(400 * time.Millisecond)
+			followers[0].Resume()
+			time.Sleep(1500 * time.Millisecond)
+			o.must(o.moveLead(leader, followers[0]))
+		})
+		time.Sleep(time.Until(granted.Add(ttl + 10*time.Second)))
+		o.must(o.call(leasesLeft(leader, []int64{abandoned}, 0)))
+	})
+}

@@ -34,8 +34,9 @@ type Excuses struct {
 	mu sync.Mutex
 	// given has the excuses that have been proposed, and that no loan has ended.
 	given map[uint64]*excuse
-	// missedAt is when each member last failed to restart its timers.
-	missedAt map[uint64]time.Time
+	// missedAt is when each member last failed to restart its timers, and readmittedAt when a loan last ended such an
+	// excuse.
+	missedAt, readmittedAt map[uint64]time.Time
 }
 
 type excuse struct {
@@ -46,7 +47,7 @@ type excuse struct {
 func newExcuses(o Options) *Excuses {
 	return &Excuses{
 		peers: o.Peers, routes: o.Routes, health: o.Health, writes: o.Writes,
-		given: map[uint64]*excuse{}, missedAt: map[uint64]time.Time{},
+		given: map[uint64]*excuse{}, missedAt: map[uint64]time.Time{}, readmittedAt: map[uint64]time.Time{},
 	}
 }
 
@@ -87,7 +88,7 @@ func (e *Excuses) excuseAbsent(ctx context.Context, term uint64) {
 	proposed, others := &excuse{term: term}, e.peers.Others()
 	e.mu.Lock()
 	for _, m := range others {
-		if !e.excused(m.ID, term) && e.absent(m.ID, directRest) {
+		if !e.excused(m.ID, term) && (e.absent(m.ID) || time.Since(e.missedAt[m.ID]) < directRest) {
 			absent, e.given[m.ID] = append(absent, m.ID), proposed
 		}
 	}
@@ -101,10 +102,10 @@ func (e *Excuses) excuseAbsent(ctx context.Context, term uint64) {
 	proposed.committed = err == nil
 }
 
-// absent reports whether a member has gone, is about to, or has failed to take part within a time. It needs e.mu.
-func (e *Excuses) absent(member uint64, within time.Duration) bool {
+// absent reports whether a member has gone, or may be about to.
+func (e *Excuses) absent(member uint64) bool {
 	leavingOrSick := e.health.Follows(member) && !e.health.IsFit(member)
-	return !e.health.IsHeard(member) || leavingOrSick && disksAreSlow(e.health) || time.Since(e.missedAt[member]) < within
+	return !e.health.IsHeard(member) || leavingOrSick && disksAreSlow(e.health)
 }
 
 // excused needs e.mu.
@@ -141,9 +142,16 @@ func (e *Excuses) readmit(member uint64) error {
 	way, _ := e.routes.Get()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if given := e.given[member]; given != nil && given.term == way.Term && e.absent(member, readmissionRest) {
+	missedAt, missed := e.missedAt[member]
+	missesAgain := missed && missedAt.Sub(e.readmittedAt[member]) < readmissionRest &&
+		time.Since(missedAt) < readmissionRest
+	if given := e.given[member]; given != nil && given.term == way.Term && (e.absent(member) || missesAgain) {
 		return errStillExcused
 	}
+	if missed {
+		e.readmittedAt[member] = time.Now()
+	}
 	delete(e.given, member)
+	delete(e.missedAt, member)
 	return nil
 }

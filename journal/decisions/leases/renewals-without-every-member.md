@@ -42,6 +42,8 @@ The same with only a majority would need each voter to vet its uncommitted log, 
 
 **A gap,** found by a model-run test on real processes. At first an excused member refused too, so a hand-over beside a drained voter cost leases. An excuse makes a member forget nothing, so it now takes part (`TestKeepAlivesWaitForNoSyncInAHandOverBesideAnExcusedVoter`).
 
+**Another,** from the same test. A member that had missed one call got no loan for 3 s, so if it was handed the lead meanwhile, a lease of 30 s ended after 53 s. Only a second miss soon after a loan now waits (`TestALeaseKeepsItsAgeUnderAVoterThatMissedOneDirectRenewal`).
+
 ## Evidence
 
 `TestDirectRenewalsEndNoLeaseEarlyAndBringNoneBack` has 30 tenants let their leases run low and renew them once or twice, with syncs of 250 ms, while voters are cut off or restarted and then given the lead.
