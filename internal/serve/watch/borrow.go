@@ -24,6 +24,8 @@ type loan struct {
 	pause time.Duration // before the next loan
 	news  bool          // the peer had events
 	more  bool          // and has more already
+	// unresolved is set if this replica lacked a previous value, and so must ask that peer again.
+	unresolved bool
 }
 
 // A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
@@ -114,7 +116,7 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 		err = nil
 	case errors.Is(err, errUnresolved):
 		h.opts.Logger.Debug("asking peers for previous values too", "reason", err)
-		h.unresolvedAt, l.more, err = time.Now(), true, nil
+		h.unresolvedAt, l.more, l.unresolved, err = time.Now(), true, true, nil
 	}
 	l.more, l.err = l.more || o.more, errors.Join(l.err, refusal, err)
 	return o

@@ -35,6 +35,7 @@ type Cluster interface {
 type Peer struct {
 	Turn     uint64 // picks among the peers that are up to date
 	Upstream bool   // the leader, or the way to it, in place of those
+	Again    bool   // the last one asked in place of either, since it has kept a view for this request
 }
 
 // Tend keeps events flowing while the file is behind, by borrowing them from a
@@ -79,6 +80,7 @@ type tender struct {
 	turn   uint64
 	head   int64 // the hub's, after the last loan
 	misses int   // fruitless requests in a row
+	again  bool  // the last loan was unresolved
 
 	forHead, forParked reprieve
 }
@@ -168,10 +170,10 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 
 // borrow takes one loan, and pauses unless there is more. It stays with a peer for as long as that has news.
 func (t *tender) borrow(ctx context.Context) (loan, bool) {
-	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
+	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1, Again: t.again}
 	loan, err := t.hub.borrow(t.source(ctx, peer), t.forHead, t.forParked)
-	t.misses++
-	if err == nil && (loan.news || loan.more) {
+	t.misses, t.again = t.misses+1, loan.unresolved
+	if err == nil && loan.news {
 		t.misses = 0
 	} else if !peer.Upstream {
 		t.turn++

@@ -20,6 +20,8 @@ import (
 type Borrower struct {
 	BorrowerOptions
 	lines *eventLines
+	// last is whom UseLine last asked. Only one goroutine calls that.
+	last peer.Address
 }
 
 // BorrowerOptions connects a Borrower to its replica.
@@ -34,7 +36,9 @@ type BorrowerOptions struct {
 }
 
 // NewBorrower returns a Borrower with no line open.
-func NewBorrower(o BorrowerOptions) *Borrower { return &Borrower{o, newEventLines(o.Network)} }
+func NewBorrower(o BorrowerOptions) *Borrower {
+	return &Borrower{BorrowerOptions: o, lines: newEventLines(o.Network)}
+}
 
 func (b *Borrower) Committed() (uint64, error) { return b.Reads.AwaitIndex(batch.Prompt) }
 
@@ -45,16 +49,24 @@ func (b *Borrower) Applied(ctx context.Context, index uint64, limit time.Duratio
 func (b *Borrower) Transferring() bool { return b.Store.Receiver.Progress().Active }
 
 func (b *Borrower) UseLine(ctx context.Context, to watch.Peer, exchange func(watch.Line) error) error {
+	lender, ok := b.choose(to)
+	if !ok || !b.Verdict().TrustsFile() { // watchers that borrow also read the file
+		return read.ErrBehind
+	}
+	return b.lines.use(ctx, lender, exchange)
+}
+
+func (b *Borrower) choose(to watch.Peer) (_ peer.Address, ok bool) {
+	if to.Again {
+		return b.last, true
+	}
 	hop := 0
 	// A leader that only a relay reaches would keep the watchers waiting for lineSilence.
 	if to.Upstream && b.Verdict().Reason != health.Relayed {
 		hop = read.MaxHops - 1
 	}
-	lender, ok := b.Helper(to.Turn, hop)
-	if !ok || !b.Verdict().TrustsFile() { // watchers that borrow also read the file
-		return read.ErrBehind
-	}
-	return b.lines.use(ctx, lender, exchange)
+	b.last, ok = b.Helper(to.Turn, hop)
+	return b.last, ok
 }
 
 // AskOutside asks a partial replica's upstream for events of the keys that its file lacks.

@@ -6,10 +6,12 @@
 
 **Cause.** A lender only names the previous values that the borrower's file has. If one is not in memory, or is very large, the borrower ends the request and asks for whole events. That gave up the lender's view, which alone kept the compacted events.
 
-**Fix.** The lender keeps the view of such an answer for 3 s after its end, and answers from that a request that its file has compacted. The borrower asks the same peer again. The protocol is unchanged.
+**Fix.** The lender keeps the view of such an answer for 3 s after its end, and answers from that a request that its file has compacted. The borrower asks the same address again. The protocol is unchanged.
+
+**A first try** only kept the borrower's turn, and the case then failed once in six runs. By reading, a turn names another peer once health reports change, or if the first request went to the leader.
 
 **Not chosen.** Reading the borrower's disk would make its watchers wait for a disk that may be why it lags.
 
 **Cost.** The old view lasts 3 s longer. **Left:** an answer of one excerpt is not kept, so a compaction within that round trip still cancels its watchers.
 
-**Test:** `TestNoCompactionOvertakesABorrowerThatMustAskAgain`.
+**Test:** `TestNoCompactionOvertakesABorrowerThatMustAskAgain`, `TestTheLastLenderIsAskedAgainThoughAnotherIsNowPreferred`.
