@@ -137,8 +137,8 @@ func (r *dialRace) dial(ctx context.Context, c candidate) {
 			err = fmt.Errorf("%s: %s", c.target(), messageOf(err))
 		}
 		r.pool.noteDial(c.endpoint, l, err)
-		if took := time.Since(began); l == nil && took >= rules.DialStagger { // an answer would have taken longer still
-			r.pool.lag.notePing(c.endpoint, took)
+		if took := time.Since(began); l == nil && took >= rules.DialStagger {
+			r.pool.noteHang(c.endpoint, took)
 		}
 	}
 	select {

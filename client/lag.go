@@ -71,6 +71,17 @@ func (e *endpoint) distance() time.Duration {
 	return 0
 }
 
+// noteHang takes the time of a dial that has had no answer, which would have taken longer still.
+func (p *pool) noteHang(to *endpoint, took time.Duration) {
+	p.mu.Lock()
+	current := p.current
+	p.mu.Unlock()
+	p.lag.notePing(to, took)
+	if current != nil && p.lag.get() > 0 && !current.pinging.Load() { // the trouble may have ended while the dial hung
+		go func() { _, _ = current.ping(current.open) }() // which notes its own time
+	}
+}
+
 // vetDial comes before the handshake of a dial that took so long. It refuses a second link if the first is as slow.
 func (p *pool) vetDial(ctx context.Context, to *endpoint, took time.Duration) error {
 	p.mu.Lock()

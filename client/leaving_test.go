@@ -17,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -386,5 +387,42 @@ func TestAHedgeHasItsCallersCredentials(t *testing.T) {
 		kv := pb.NewKVClient(p.connect().ActiveConnection())
 		_, err := kv.Put(p.Context(), new(pb.PutRequest), grpc.PerRPCCredentials(bearer("t")))
 		p.check(err)
+	})
+}
+
+// The client is cut off from all replicas for 5 s. It only renews a lease, and so times none of its answers.
+func TestAStallLeavesNoPatienceBehind(t *testing.T) {
+	perform(t, []string{"a:1", "b:1"}, func(p *play) {
+		from := time.Now().Add(time.Minute)
+		stall := func() {
+			if time.Now().After(from) {
+				time.Sleep(time.Until(from.Add(5 * time.Second)))
+			}
+		}
+		check := p.parts[grpc_health_v1.Health_Check_FullMethodName]
+		p.parts[grpc_health_v1.Health_Check_FullMethodName] = func(a *actor, call grpc.ServerStream) error {
+			stall()
+			return check(a, call)
+		}
+		p.grantsLeases(5, func() error {
+			stall()
+			return nil
+		})
+		p.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if since := time.Since(from); since > 0 && since < 5*time.Second {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return p.dial(ctx, network, address)
+		}
+		held := p.register(5 * time.Second)
+		time.Sleep(time.Until(from.Add(25 * time.Second)))
+		p.actors["a:1"].dark.Store(true)
+		for range 20 {
+			time.Sleep(time.Second)
+			if time.Until(held.HeldUntil()) <= 0 {
+				p.Fatal("the lease has run out")
+			}
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -189,10 +190,11 @@ func (m *movingStream) vetConfirmation(ctx context.Context, g *leg, reply *pb.Wa
 	}
 	// The caller may resume after this header, so a replica that is behind must not set it back.
 	now, err := pb.NewKVClient(m.conn).Range(ctx, &pb.RangeRequest{Key: key, CountOnly: true}, credentialsIn(m.options)...)
-	if err == nil {
-		reply.Header.Revision = min(now.Header.GetRevision(), start-1)
+	if err != nil { // such as for a rate limit, which must neither end the stream nor count against the replica
+		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	return err
+	reply.Header.Revision = min(now.Header.GetRevision(), start-1)
+	return nil
 }
 
 func (g *leg) noteReply() {

@@ -97,10 +97,15 @@ func (l *link) sendPing() context.Context {
 	answered, cancel := context.WithCancel(l.open)
 	l.answered, l.pinged = answered, time.Now()
 	go func() {
+		began := time.Now()
 		_, err := l.ping(answered)
 		l.pinging.Store(false)
-		if err == nil {
-			cancel()
+		if err != nil {
+			return
+		}
+		cancel()
+		if lag := l.pool.lag.get(); lag > 0 && time.Since(began) >= lag { // if that was a stall, it must leave no lag behind
+			_, _ = l.ping(l.open) // which notes its own time
 		}
 	}()
 	return answered

@@ -54,3 +54,4 @@
 | [waiting-writes-end-watches](waiting-writes-end-watches.md) | Waiting writes ended other callers' streams | fixed |
 | [guests-reads-need-a-majority](guests-reads-need-a-majority.md) | Callers on TCP got no serializable read without a majority | fixed |
 | [joined-fragments-keep-a-false-header](joined-fragments-keep-a-false-header.md) | Fragments from two replicas could be joined under a false header | fixed |
+| [stall-leaves-patience-behind](stall-leaves-patience-behind.md) | A brief stall left the client patient for half a minute | fixed |
