@@ -10,6 +10,6 @@
 
 **Fix.** While there is a lag, a late ping and a dial that hung are each followed by one more ping.
 
-**Cost.** Those pings. Following every slow ping with another, and counting no hung dial against the link in use, lost: on the shaped link it left 260 of 600 leases, where 400 had been left, in one run each.
+**Cost.** Those pings. Following every slow ping with another, and counting no hung dial against the link in use, lost: on the shaped link it left 260 of 600 leases, in one run. This fix left 345 to 347 in three, and one run before it 400.
 
 **Test.** `TestAStallLeavesNoPatienceBehind` failed without the fix.

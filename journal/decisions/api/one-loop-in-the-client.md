@@ -36,6 +36,7 @@ Its rate fell from 5 Mbit/s to 0.8 for 40 s. That is less than either fleet need
 **The first try passed the test on a virtual clock, and did nothing on the shaped link.** It learnt of the congestion from a handshake, and 600 handshakes are half a minute of that link. The evidence had to cost one packet.
 
 With only 1.5 Mbit/s afterwards, etcd's clients had recovered after 20 s. Ours still filled the link after 60 s, with a ping for each late answer. Waiting four times the lag before a probe, and not once, ended that after about 40 s. One run each.
+With [the last fix](../../bugs/own-client/stall-leaves-patience-behind.md), three such runs recovered after about 40 s and left 345 to 347 leases, where etcd's clients had left 362.
 
 **What is left.** Ours still dial more than etcd's, though most dials end at their first packet. They need 16% more in a steady state, probably for their requests for progress and their anchors.
 So at 1.0 Mbit/s ours were overloaded and lost over a quarter of their leases, and etcd's lost none. At 1.2 neither failed a call. The benchmark's lean copy of the client has none of these changes.
