@@ -54,6 +54,7 @@ func (s *Store) Trim(applied, hold uint64, awaited ...uint64) {
 	if time.Since(t.measured) >= measureInterval {
 		s.measureLog(hold, awaited)
 	} else if t.Every == 0 {
+		s.tendErasure() // or a heavy load would add seconds of writes to its count
 		return
 	}
 	if t.Every != 0 && applied >= t.lastCut+t.Every {
@@ -78,7 +79,8 @@ func (s *Store) measureLog(hold uint64, awaited []uint64) {
 	if t.Every == 0 {
 		t.target = s.Log.KeepFrom(s.retained(inUse, awaited))
 	}
-	s.tendErasure(s.retained(inUse, nil))
+	s.erasure.usual = s.retained(inUse, nil)
+	s.tendErasure()
 	if hold < max(t.target, s.erasure.through) {
 		t.mayHold = s.Log.KeepFrom(s.roomToHold(inUse))
 	}

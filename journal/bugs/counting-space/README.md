@@ -9,7 +9,7 @@
 | [cleaner-on-a-crowded-disk](cleaner-on-a-crowded-disk.md) | On a crowded disk the cleaner could take the last room, and a failed defragmentation went on | fixed |
 | [cleaner-takes-late-enospc-for-its-own](cleaner-takes-late-enospc-for-its-own.md) | The cleaner committed a write that a full disk had dropped | fixed |
 | [defrag-leaves-a-purged-value](defrag-leaves-a-purged-value.md) | A defragmentation could report success and leave a compacted value | fixed |
-| [erased-value-outlasts-the-logs-limit](erased-value-outlasts-the-logs-limit.md) | An erased value stayed in the log far past the limit | fixed |
+| [erased-value-outlasts-the-logs-limit](erased-value-outlasts-the-logs-limit.md) | An erased value stayed in the log far past the limit | open in part |
 | [erased-value-stays-after-a-backup-ends](erased-value-stays-after-a-backup-ends.md) | A value that was erased during a backup stayed in the file after the backup | fixed |
 | [file-does-not-shrink-behind-large-value](file-does-not-shrink-behind-large-value.md) | A large value at the end kept the file from shrinking | fixed |
 | [long-keys-overrun-the-quota](long-keys-overrun-the-quota.md) | Writes ran far past a small quota before the alarm | fixed |

@@ -1,6 +1,6 @@
 # An erased value stayed in the log far past the limit
 
-**Status:** fixed.
+**Status:** open in part.
 
 **Found by** a model-run test of the manual's steps for erasing a value.
 
@@ -10,6 +10,11 @@
 
 **Fix.** `defrag` has the log move on to a new file, and delete the present ones in place of reusing them. They are trimmed once clients have written as much as the log usually keeps, with each rewrite at its whole size, and whether or not a voter is away.
 A start does the same, so no note on disk is needed. The count then begins again.
+
+**A bug of the first fix.** A model-run test defragmented twice. The second request took over the first one's count, so the logs were cut to 6 MB, and an archiving replica that had missed 12 MB got a lasting gap. Each request now has a count of its own: `TestNoErasureCutsTheLogBelowWhatItUsuallyKeeps`.
+
+**What is left.** The count is in memory. A replica that keeps restarting before it is full keeps the value until its log is trimmed by size. To end that takes a note on disk, and weighing the log's rewrites at a start.
+`TestAnErasedValueLeavesTheLogThoughTheReplicaKeepsRestarting` is expected to fail.
 
 **Options that lost.** To weigh every rewrite whole needs a new form of the summaries, and would shorten the log of a store that never erases anything. To trim at once would send a file to each replica that was a moment behind.
 
