@@ -24,8 +24,6 @@ type loan struct {
 	pause time.Duration // before the next loan
 	news  bool          // the peer had events
 	more  bool          // and has more already
-	// unresolved is set if this replica lacked a previous value, and so must ask that peer again.
-	unresolved bool
 }
 
 // A reprieve reports whether a revision that a peer has compacted is still worth waiting for from the log.
@@ -80,7 +78,7 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	h.await(func() {
 		if asked.Want.From, wanted = choose(); wanted {
 			h.promised, asked.Want.Within = append(h.promised, asked.Want.From), h.opts.Held
-			asked.Want.PrevKV, asked.Want.AuthRevision, asked.Claims = h.wantPrevKV > 0, h.checked.AuthRevision, h.claims()
+			h.describeWatchers(&asked)
 		}
 	})
 	if !wanted {
@@ -92,14 +90,16 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 		defer asked.file.Release()
 		asked.Want.Holds = asked.file.Mark().Revision
 	}
-	ahead := readAhead{hub: h, began: time.Now(), between: between, moved: wait.NewSignal()}
+	start, ahead := asked.Want.From, readAhead{hub: h, began: time.Now(), between: between, moved: wait.NewSignal()}
 	rule := func(r ruling) {
-		h.inbox.post(func() { h.accept(asked.Claims, r) })
+		claims := asked.Claims
+		h.inbox.post(func() { h.accept(claims, r) })
 		h.noteFloor(r.Floor)
 	}
 	var refusal error
-	err := l.from(asked, rule, func(x *excerpt) bool {
-		if o = (outcome{next: x.from, floor: x.floor}); x.floor != 0 {
+	take := func(x *excerpt) bool {
+		o = outcome{next: x.from, floor: x.floor}
+		if x.floor != 0 {
 			return false // borrow decides
 		}
 		if x.isLarge() && !h.shelf.hasRoom() {
@@ -107,19 +107,29 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 			return false
 		}
 		l.news, o = l.news || len(x.events) > 0, outcome{next: x.through + 1, more: x.more}
-		first := x.from == asked.Want.From
+		first := x.from == start
 		ahead.count(x)
-		return h.inbox.post(func() { h.shelve(x, first) }) && o.more && ahead.awaitRoom(asked.Want.From, o.next) && l.err == nil
-	})
-	switch {
-	case errors.Is(err, errStopped):
-		err = nil
-	case errors.Is(err, errUnresolved):
+		return h.inbox.post(func() { h.shelve(x, first) }) && o.more && ahead.awaitRoom(start, o.next) && l.err == nil
+	}
+	err := l.from(asked, rule, take)
+	if errors.Is(err, errUnresolved) {
+		// The rest stays promised meanwhile, or a swap would have its watchers end as compacted.
 		h.opts.Logger.Debug("asking peers for previous values too", "reason", err)
-		h.unresolvedAt, l.more, l.unresolved, err = time.Now(), true, true, nil
+		h.unresolvedAt = time.Now()
+		asked.Want.From, asked.Want.Holds, asked.again = max(start, o.next), 0, true
+		h.await(func() { h.describeWatchers(&asked) })
+		err = l.from(asked, rule, take)
+	}
+	if errors.Is(err, errStopped) {
+		err = nil
 	}
 	l.more, l.err = l.more || o.more, errors.Join(l.err, refusal, err)
 	return o
+}
+
+// describeWatchers runs on the hub's goroutine.
+func (h *Hub) describeWatchers(asked *request) {
+	asked.Want.PrevKV, asked.Want.AuthRevision, asked.Claims = h.wantPrevKV > 0, h.checked.AuthRevision, h.claims()
 }
 
 // await runs a task on the hub's goroutine, unless the hub has stopped.

@@ -30,6 +30,8 @@ type request struct {
 	Unpacks bool
 
 	file *backend.View // the borrower's, if the Want has its revision
+	// again is set if it goes on from one that was unresolved.
+	again bool
 }
 
 // A source answers a request. It passes on the ruling, if its peer gives one,

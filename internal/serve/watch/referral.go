@@ -16,7 +16,7 @@ import (
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-// errUnresolved ends a request. The next ones ask for whole events.
+// errUnresolved has a request made again. That and the next ones ask for whole events.
 var errUnresolved = errors.New("this replica does not have a previous value at hand")
 
 // A resolution is an excerpt whose previous values are being filled in.

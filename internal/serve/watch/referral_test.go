@@ -116,11 +116,19 @@ func TestNoCompactionOvertakesABorrowerThatMustAskAgain(t *testing.T) {
 	f.rewriteAll(1)
 	f.Do(put("z", "last"))
 
-	first := f.stream(func() {})
-	f.Do(&pb.CompactionRequest{Revision: f.Revision()})
-	second := f.stream(func() {})
-	if first[0].Want.Holds == 0 || len(second) == 0 || second[0].Want.From != first[0].Want.From {
-		t.Fatalf("it asked for %+v, and then for %+v", first, second)
+	var requests []request
+	_, err := f.hub.borrow(func(asked request, rule func(ruling), take func(*excerpt) bool) error {
+		requests = append(requests, asked)
+		if asked.again {
+			f.Do(&pb.CompactionRequest{Revision: f.Revision()})
+			f.swap()
+		}
+		return overLine(f.lender, func() error { return nil }, func(line Line) error {
+			return streamed(line, asked, rule, take)
+		})
+	}, noReprieve, noReprieve)
+	if err != nil || len(requests) < 2 || !requests[1].again {
+		t.Fatalf("it asked for %+v, and ended with %v", requests, err)
 	}
 	if events := c.through("z"); len(events) != 2*referredKeys+1 {
 		t.Errorf("the watcher got %d events", len(events))

@@ -80,7 +80,6 @@ type tender struct {
 	turn   uint64
 	head   int64 // the hub's, after the last loan
 	misses int   // fruitless requests in a row
-	again  bool  // the last loan was unresolved
 
 	forHead, forParked reprieve
 }
@@ -170,9 +169,9 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 
 // borrow takes one loan, and pauses unless there is more. It stays with a peer for as long as that has news.
 func (t *tender) borrow(ctx context.Context) (loan, bool) {
-	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1, Again: t.again}
+	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
 	loan, err := t.hub.borrow(t.source(ctx, peer), t.forHead, t.forParked)
-	t.misses, t.again = t.misses+1, loan.unresolved
+	t.misses++
 	if err == nil && loan.news {
 		t.misses = 0
 	} else if !peer.Upstream {
@@ -192,7 +191,8 @@ func (t *tender) borrow(ctx context.Context) (loan, bool) {
 func (t *tender) source(ctx context.Context, peer Peer) source {
 	return func(asked request, rule func(ruling), take func(*excerpt) bool) error {
 		defer t.hub.makingUp.Store(false)
-		return t.cluster.UseLine(ctx, peer, func(line Line) error {
+		to := Peer{Turn: peer.Turn, Upstream: peer.Upstream, Again: asked.again}
+		return t.cluster.UseLine(ctx, to, func(line Line) error {
 			return streamed(line, asked, rule, func(x *excerpt) bool {
 				t.hub.makingUp.Store(x.more)
 				return take(x)

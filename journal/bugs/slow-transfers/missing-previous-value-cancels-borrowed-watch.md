@@ -8,7 +8,7 @@
 
 **Fix.** The lender keeps the view of such an answer for 3 s after its end, and answers from that a request that its file has compacted. The borrower asks the same address again. The protocol is unchanged.
 
-**A first try** only kept the borrower's turn, and the case then failed once in six runs. By reading, a turn names another peer once health reports change, or if the first request went to the leader.
+**Two tries fell short.** The first only kept the borrower's turn, and the case failed once in six runs. The second asked the same address, and it failed once in two. Both ended the request first. If the swap had finished by then, the hub no longer held the revisions as promised, and ended their watchers. So the second request is now part of the first, and the case passed six times in six.
 
 **Not chosen.** Reading the borrower's disk would make its watchers wait for a disk that may be why it lags.
 
