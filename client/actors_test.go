@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -27,6 +26,7 @@ import (
 
 	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/clientwire"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 type actor struct {
@@ -80,7 +80,7 @@ type play struct {
 
 // perform runs a test with actors at these addresses. All but the first are down until the client has connected.
 func perform(t *testing.T, addresses []string, test func(*play)) {
-	synctest.Test(t, func(t *testing.T) {
+	waittest.Bubble(t, func(t *testing.T) {
 		p := &play{T: t, actors: map[string]*actor{}, parts: map[string]part{}}
 		p.Config = client.Config{Endpoints: addresses, NoDiscovery: true, Dial: p.dial, Logger: slog.New(slog.DiscardHandler)}
 		p.health = metadata.Pairs(clientwire.ClusterHeader, "1")

@@ -7,16 +7,17 @@ import (
 	"net"
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // The replica at the first address is paused: its kernel accepts, and nothing answers.
 func TestEachAddressOfANameIsTried(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	waittest.Bubble(t, func(t *testing.T) {
 		listener, server := bufconn.Listen(1<<20), grpc.NewServer()
 		go func() { _ = server.Serve(listener) }()
 		defer server.Stop()

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/swapline/swapline/client"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // A puppet is a replica that takes no IDs.
@@ -122,7 +123,7 @@ func (s *stage) dial(ctx context.Context, _, address string) (net.Conn, error) {
 
 // onStage runs a test with a client of five puppets, which has made one read.
 func onStage(t *testing.T, test func(t *testing.T, s *stage, c *client.Client)) {
-	synctest.Test(t, func(t *testing.T) {
+	waittest.Bubble(t, func(t *testing.T) {
 		s := &stage{puppets: map[string]*puppet{}}
 		s.Config = client.Config{NoDiscovery: true, Dial: s.dial, Logger: slog.New(slog.DiscardHandler)}
 		for _, address := range []string{"a:1", "b:1", "c:1", "d:1", "e:1"} {

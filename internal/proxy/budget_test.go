@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,10 +20,11 @@ import (
 
 	"github.com/swapline/swapline/client"
 	"github.com/swapline/swapline/internal/proxy"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 func TestOnlySoManyBytesWaitForAStoreThatIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	waittest.Bubble(t, func(t *testing.T) {
 		var running sync.WaitGroup
 		defer running.Wait()
 		ctx, stop := context.WithCancel(t.Context())

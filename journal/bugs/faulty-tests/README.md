@@ -20,3 +20,4 @@
 | [uncommitted-flush-taken-for-a-write](uncommitted-flush-taken-for-a-write.md) | A test took an uncommitted flush for a saved write | fixed |
 | [unproven-voter-passed-for-whole](unproven-voter-passed-for-whole.md) | A voter passed for healthy before its disk was proven | fixed |
 | [scripted-operator-missed-two-steps](scripted-operator-missed-two-steps.md) | The simulator's operator missed two steps of the runbooks | fixed |
+| [race-detector-crashes-on-a-due-timer](race-detector-crashes-on-a-due-timer.md) | The race detector crashed in the client's tests | fixed |
