@@ -38,6 +38,7 @@ func TestAKeyIsRemovedWhateverElseTheFileHas(t *testing.T) {
 		"no key":                 beside(`7`),
 		"a secret":               beside(`{"kty":"oct","k":"c2VjcmV0"}`),
 		"only for encryption":    beside(removedFor(`"key_ops":["encrypt"]`)),
+		"now used to encrypt":    beside(removedFor(`"use":"enc"`)),
 		"a comment at the end":   block(kept) + "# the other has leaked\n",
 		"a key in a comment":     block(kept) + "# " + strings.ReplaceAll(block(removed), "\n", "\n# "),
 		"a mark and indentation": "\ufeff  " + strings.ReplaceAll(block(kept), "\n", "\r\n  "),
