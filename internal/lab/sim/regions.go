@@ -81,13 +81,7 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 			for range 3 {
 				t.switchAmidTrouble()
 			}
-			if t.Heirs {
-				t.switchWithHeir()
-			}
 		}))
-		if t.Heirs {
-			t.forceAndReplace()
-		}
 		for range 2 {
 			pick(o.random, []func(){t.losePrimary, t.losePrimary, t.splitInSwitch})()
 		}
@@ -95,6 +89,15 @@ func (o operator) playRegions(load torture.Load) *history.Report {
 		report.Merge(t.underLoad(load, "aftermath-"+torture.HistoryFile, t.switchAmidTrouble))
 		if o.archiver() != nil {
 			o.checkArchive()
+		}
+		if !t.Heirs {
+			return
+		}
+		t.forceAndReplace()
+		if load.PartialReplicas > 0 { // their prefix is fixed, and has the last load's keys
+			t.switchWithHeir()
+		} else {
+			report.Merge(t.underLoad(load, "heirs-"+torture.HistoryFile, t.switchWithHeir))
 		}
 	})
 	if err != nil {

@@ -39,6 +39,6 @@
 | [wiped-voter-joins-another-cluster](wiped-voter-joins-another-cluster.md) | An emptied voter healed into another store | fixed |
 | [wrong-address-contests-another-store](wrong-address-contests-another-store.md) | A wrong address in one store stopped another | open in part |
 | [blank-read-replica-keeps-to-a-gone-cluster](blank-read-replica-keeps-to-a-gone-cluster.md) | A read replica that never had a file kept to a cluster that was gone | fixed |
-| [emptied-heir-joins-another-store](emptied-heir-joins-another-store.md) | A voter that came by a replacement joined another store after losing its disk | fixed |
+| [emptied-heir-joins-another-store](emptied-heir-joins-another-store.md) | A voter that came by a replacement joined another store after losing its disk | open in part |
 | [emptied-heir-ignores-its-invitation](emptied-heir-ignores-its-invitation.md) | A voter that came by a replacement stayed out on an empty disk | fixed |
 | [replaced-voter-cannot-start-after-a-restore](replaced-voter-cannot-start-after-a-restore.md) | A replaced voter exited at every start after it had followed a restore | fixed |

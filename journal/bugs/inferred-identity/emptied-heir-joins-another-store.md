@@ -1,6 +1,6 @@
 # A voter that came by a replacement joined another store after losing its disk
 
-**Status:** fixed, but for what [no replica can tell](../../../docs/known-issues.md#outside-the-fault-model).
+**Status:** open in part. What remains is a [known issue](../../../docs/known-issues.md#an-emptied-voter-serves-another-cluster-while-its-own-is-down).
 
 **Found by** a model-run test of replacements on real processes.
 

@@ -30,3 +30,4 @@
 | [reader-misses-a-restore-once-spares-have-voted](reader-misses-a-restore-once-spares-have-voted.md) | Read replicas missed a restore once spares had become most of the voters | fixed |
 | [forced-promotion-in-a-replacement-leaves-four-voters](forced-promotion-in-a-replacement-leaves-four-voters.md) | A forced promotion during a replacement left the region with four voters | fixed |
 | [emptied-heir-is-ready-without-its-vote](emptied-heir-is-ready-without-its-vote.md) | A voter that came by a replacement was ready on an empty disk, with no vote | fixed |
+| [removal-strands-two-drains](removal-strands-two-drains.md) | A removal took away the majority that two drains had counted on | fixed |
