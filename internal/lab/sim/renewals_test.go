@@ -285,23 +285,33 @@ func TestDirectRenewalsEndNoLeaseEarlyAndBringNoneBack(t *testing.T) {
 	}
 }
 
-// Promises: lease-12.
-func TestALeaseKeepsItsAgeUnderAVoterThatMissedOneDirectRenewal(t *testing.T) {
+// leadAfterPauses hands the lead to a voter 1.5 s after the last of its short pauses, on slow disks.
+// It returns an error if an abandoned lease then ends late.
+func (o operator) leadAfterPauses(pauses int) error {
 	const ttl = 30 * time.Second
-	playStory(t, 0, func(o operator) {
-		leader, followers := o.settled()
-		defer o.writeSteadily(leader)()
-		slowDisks(210*time.Millisecond, o.machines...)
-		abandoned, granted := o.grant(leader, ttl), time.Now()
-		o.slowestRenewal(o.grant(leader, time.Hour), followers[1:], func() {
-			time.Sleep(ttl / 2)
+	leader, followers := o.settled()
+	defer o.writeSteadily(leader)()
+	slowDisks(210*time.Millisecond, o.machines...)
+	abandoned, granted := o.grant(leader, ttl), time.Now()
+	o.slowestRenewal(o.grant(leader, time.Hour), followers[1:], func() {
+		time.Sleep(ttl / 2)
+		for range pauses {
 			followers[0].Pause()
 			time.Sleep(400 * time.Millisecond)
 			followers[0].Resume()
 			time.Sleep(1500 * time.Millisecond)
-			o.must(o.moveLead(leader, followers[0]))
-		})
-		time.Sleep(time.Until(granted.Add(ttl + 10*time.Second)))
-		o.must(o.call(leasesLeft(leader, []int64{abandoned}, 0)))
+		}
+		o.must(o.moveLead(leader, followers[0]))
 	})
+	time.Sleep(time.Until(granted.Add(ttl + 10*time.Second)))
+	return o.call(leasesLeft(leader, []int64{abandoned}, 0))
+}
+
+// Promises: lease-12.
+func TestALeaseKeepsItsAgeUnderAVoterThatMissedOneDirectRenewal(t *testing.T) {
+	playStory(t, 0, func(o operator) { o.must(o.leadAfterPauses(1)) })
+}
+
+func TestALeaseKeepsItsAgeUnderAVoterThatMissedDirectRenewalsTwice(t *testing.T) {
+	playStory(t, 0, func(o operator) { knownbug.FailsAtTimes(t, o.leadAfterPauses(2)) })
 }

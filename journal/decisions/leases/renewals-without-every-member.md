@@ -43,6 +43,7 @@ The same with only a majority would need each voter to vet its uncommitted log, 
 **A gap,** found by a model-run test on real processes. At first an excused member refused too, so a hand-over beside a drained voter cost leases. An excuse makes a member forget nothing, so it now takes part (`TestKeepAlivesWaitForNoSyncInAHandOverBesideAnExcusedVoter`).
 
 **Another,** from the same test. A member that had missed one call got no loan for 3 s, so if it was handed the lead meanwhile, a lease of 30 s ended after 53 s. Only a second miss soon after a loan now waits (`TestALeaseKeepsItsAgeUnderAVoterThatMissedOneDirectRenewal`).
+That is a [known issue](../../../docs/known-issues.md#on-slow-disks-a-voter-that-keeps-pausing-can-reset-the-leases-ages). With no wait at all, a member that always misses would send most keep-alives through the log, and a lost lease is worse than a late one.
 
 ## Evidence
 
