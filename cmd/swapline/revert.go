@@ -24,6 +24,8 @@ type revertCommand struct {
 	To         string  `required:"" placeholder:"WHEN" help:"How long ago (10m), a time (2027-01-06T15:04:05Z) or a revision (1234)."`
 	Seen       *string `placeholder:"WHEN" help:"Leave alone the keys that have changed after this (default: now)."`
 	Yes        bool    `help:"Write the changes. Without it, they are only shown."`
+
+	RecreateAnyway bool `help:"Also recreate the keys of which a compaction may hide a later deletion."`
 }
 
 var (
@@ -89,7 +91,7 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 	if c.Prefix == "" && !c.Everything {
 		return errors.New("give a --prefix that is not empty, or --everything")
 	}
-	plan := revert.Plan{Prefix: []byte(c.Prefix), Write: c.Yes}
+	plan := revert.Plan{Prefix: []byte(c.Prefix), Write: c.Yes, Anyway: c.RecreateAnyway}
 	if plan.To, err = c.revisionAt(ctx, c.To); err != nil {
 		return fmt.Errorf("--to: %w", err)
 	}
@@ -120,11 +122,7 @@ func (c *revertCommand) Run(ctx context.Context) (err error) {
 			return forOperator(err)
 		}
 	}
-	err = runRevert(ctx, conn, plan)
-	if plan.Saved != "" && (err == nil || errors.Is(err, revert.ErrCompacted)) { // a second run could do no more
-		err = errors.Join(err, os.Remove(plan.Saved))
-	}
-	return forOperator(err)
+	return forOperator(runRevert(ctx, conn, plan))
 }
 
 // savePlan returns no path on a machine that has no room for the file, where the revert must still work.
@@ -146,6 +144,7 @@ func savePlan(ctx context.Context, conn grpc.ClientConnInterface, plan revert.Pl
 func runRevert(ctx context.Context, conn grpc.ClientConnInterface, plan revert.Plan) error {
 	var settled atomic.Int64
 	var skipped int64
+	skips := map[revert.Skip]bool{}
 	stop := showProgress(ctx, func() string { return fmt.Sprint(settled.Load(), " keys so far") })
 	err := plan.Run(ctx, conn, func(change revert.Change) (err error) {
 		settled.Add(1)
@@ -153,21 +152,22 @@ func runRevert(ctx context.Context, conn grpc.ClientConnInterface, plan revert.P
 			_, err = fmt.Printf("%-8s  %s\n", actionNames[change.Action()], key)
 		} else {
 			skipped++
+			skips[change.Skip] = true
 			_, err = fmt.Printf("%-8s  %s  (%s)\n", "skip", key, skipReasons[change.Skip])
 		}
 		return err
 	})
 	stop()
 	switch done, again := settled.Load()-skipped, fmt.Sprintf("--to %d --seen %d --yes", plan.To, plan.Seen); {
+	case skips[revert.Untraceable] && errors.Is(err, revert.ErrCompacted) && plan.Saved != "":
+		fmt.Printf("To recreate the keys that a compaction has left in doubt, run it again with %s --recreate-anyway.\n",
+			again)
 	case errors.Is(err, revert.ErrCompacted): // a second run would fail too
 		if plan.Write && done > 0 {
 			fmt.Printf("Not all could be put back. To undo this, revert --to %d.\n", plan.Present)
 		}
 	case err != nil && plan.Write:
 		fmt.Printf("Stopped, perhaps part-way. To finish, run it again with %s.\n", again)
-		if plan.Saved != "" {
-			fmt.Printf("Do that as this user on this machine, where %s has the old values until then.\n", plan.Saved)
-		}
 	case err != nil:
 	case done+skipped == 0:
 		fmt.Printf("Nothing differs between revisions %d and %d.\n", plan.To, plan.Seen)
@@ -176,5 +176,13 @@ func runRevert(ctx context.Context, conn grpc.ClientConnInterface, plan revert.P
 	default:
 		fmt.Printf("Would put back: %d. Would skip: %d. To do just this, run it again with %s.\n", done, skipped, again)
 	}
+	if plan.Saved == "" {
+		return err
+	} else if err == nil && !skips[revert.OverQuota] && !skips[revert.TooLarge] {
+		return os.Remove(plan.Saved)
+	}
+	// After a compaction, the file is the only copy of what has not been put back.
+	fmt.Printf("%s keeps the old values for another run, as this user on this machine. Delete it if none is to come.\n",
+		plan.Saved)
 	return err
 }

@@ -33,6 +33,8 @@ type Plan struct {
 	Present int64  // the store's revision
 	Write   bool   // or else only report
 	Saved   string // what [Plan.Save] has returned, or empty to read the history as it runs
+	// Anyway recreates the keys that would be [Untraceable], unless they change after Present.
+	Anyway bool
 }
 
 // An Action is what one key needs.
@@ -62,6 +64,8 @@ const (
 type Change struct {
 	Old, Seen *mvccpb.KeyValue
 	Skip      Skip
+	// anyway is set once its condition counts from Plan.Present.
+	anyway bool
 }
 
 // Key returns the key.

@@ -104,6 +104,9 @@ func (w *writer) undo(ctx context.Context, changes []*Change) error {
 		changes[0].Skip = OverQuota
 	case tooLarge:
 		changes[0].Skip = TooLarge
+	case noHistory && changes[0].Seen == nil && w.plan.Anyway && !changes[0].anyway:
+		changes[0].anyway = true
+		return w.undo(ctx, changes)
 	case noHistory && changes[0].Seen == nil:
 		return w.explain(ctx, changes[0], Untraceable)
 	case noHistory: // so it has been deleted since
@@ -130,7 +133,11 @@ func (w *writer) transaction(changes []*Change) *pb.TxnRequest {
 
 // undoing returns the transaction for one change. In a preview it has only the condition.
 func (w *writer) undoing(c *Change) *pb.TxnRequest {
-	txn := &pb.TxnRequest{Compare: []*pb.Compare{state.UnchangedSince(c.Key(), w.plan.Seen)}}
+	since := w.plan.Seen
+	if c.anyway {
+		since = w.plan.Present
+	}
+	txn := &pb.TxnRequest{Compare: []*pb.Compare{state.UnchangedSince(c.Key(), since)}}
 	if !w.plan.Write {
 		return txn
 	}

@@ -87,6 +87,7 @@ func TestAClusterGoesOnFromOneThatHadStopped(t *testing.T) {
 		stop := lost.begin()
 		idle(time.Minute, lost)
 		stop()
+		lost.must(lost.bucket.Put(t.Context(), "", nil, 0, nil)) // an object that is only ".age"
 		restored := lost.beside()
 		restored.begin()
 		idle(time.Minute, restored)
@@ -123,6 +124,7 @@ func TestBothShipIfAClusterBeganWhileOnlyTheFirstsShipperWasDown(t *testing.T) {
 	})
 }
 
+// The first may have been lost, or only its archiver may have been down.
 func TestAClusterThatReturnsDoesNotOustItsSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		lost := newScene(t)
@@ -136,7 +138,7 @@ func TestAClusterThatReturnsDoesNotOustItsSuccessor(t *testing.T) {
 		lost.start()
 		idle(2*reviewInterval, lost, restored)
 		restored.wantShipping(true)
-		lost.wantShipping(false)
+		lost.wantShipping(true)
 	})
 }
 

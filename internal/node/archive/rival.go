@@ -12,10 +12,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
-const claimFormat = "0-claim-%d-%x-%d"
+const (
+	claimPrefix = "0-claim-"
+	claimFormat = claimPrefix + "%d-%x-%d"
+)
 
 // ErrTooSoon is no refusal yet. It ends within a minute.
 var ErrTooSoon = errors.New("another cluster shipped to this prefix under a minute ago, and may still be running")
@@ -28,17 +32,24 @@ type claim struct {
 
 func (c claim) name() string { return fmt.Sprintf(claimFormat, c.turn, c.cluster, c.began.UnixMilli()) }
 
-// holders returns the claims of the highest turn. There are several if nothing could decide between their clusters.
-func (c *Copy) holders() (highest []claim) {
+func (c *Copy) claims() (all []claim) {
 	for name := range c.has {
-		var found claim
-		var began int64
-		if name[0] != claimFormat[0] {
-			continue
-		} else if _, err := fmt.Sscanf(name, claimFormat, &found.turn, &found.cluster, &began); err != nil {
+		if !strings.HasPrefix(name, claimPrefix) {
 			continue
 		}
-		found.began = time.UnixMilli(began)
+		var found claim
+		var began int64
+		if _, err := fmt.Sscanf(name, claimFormat, &found.turn, &found.cluster, &began); err == nil {
+			found.began = time.UnixMilli(began)
+			all = append(all, found)
+		}
+	}
+	return all
+}
+
+// holders returns the claims of the highest turn. There are several if nothing could decide between their clusters.
+func (c *Copy) holders() (highest []claim) {
+	for _, found := range c.claims() {
 		if len(highest) == 0 || found.turn > highest[0].turn {
 			highest = []claim{found}
 		} else if found.turn == highest[0].turn {
@@ -46,6 +57,11 @@ func (c *Copy) holders() (highest []claim) {
 		}
 	}
 	return highest
+}
+
+// hasClaimed reports whether a cluster has a claim of any turn.
+func (c *Copy) hasClaimed(cluster uint64) bool {
+	return slices.ContainsFunc(c.claims(), func(found claim) bool { return found.cluster == cluster })
 }
 
 // A Tenure is a cluster's right to add to a copy.
@@ -69,12 +85,13 @@ func (c *Copy) Claim(ctx context.Context, dir Dir) (Tenure, error) {
 	}
 	there := catalogOf(slices.Collect(maps.Keys(c.has)))
 	rivals := rivalry{newest: h.newest, local: catalogOf(names), there: there, holders: c.holders()}
+	rivals.heldBefore = c.hasClaimed(h.newest.cluster)
 	own, err := rivals.claim()
 	if err != nil {
 		return Tenure{}, err
 	}
 	c.cluster = own.cluster
-	return Tenure{own.name(), rivals.requireAlone()}, nil
+	return Tenure{own.name(), rivals.requireAlone(own.began)}, nil
 }
 
 // Admits reports whether [Copy.Claim] has passed a backlog's cluster. A directory goes on to another after a restore.
@@ -85,6 +102,7 @@ type rivalry struct {
 	newest       file // of the directory
 	local, there catalog
 	holders      []claim
+	heldBefore   bool
 }
 
 func (r rivalry) isOwn(f file) bool { return f.cluster == r.newest.cluster }
@@ -105,11 +123,11 @@ func (r rivalry) claim() (claim, error) {
 	refusal := r.requireOthersStopped(own.began)
 	if refusal == nil {
 		own.turn++
-	} else if !shipped || !files.ranAt(r.holders[0].began) {
+	} else if !r.heldBefore && (!shipped || !files.ranAt(r.holders[0].began)) {
 		return own, refusal
 	}
-	// Otherwise the holder came in while only this cluster's shipper was down. Either may be the real store. So both
-	// ship: neither loses its backups, and a restore refuses the times that they share.
+	// Otherwise the holder came in while this cluster shipped nothing. It may be its successor, or a rehearsal.
+	// So both ship: neither loses its backups, and a restore refuses the times that they share.
 	return own, nil
 }
 
@@ -150,10 +168,11 @@ func (r rivalry) requireOthersStopped(began time.Time) error {
 	return nil
 }
 
-// requireAlone fails if another cluster has added a file since about this one's last.
-func (r rivalry) requireAlone() error {
+// requireAlone fails if another cluster has added a file since this one began, and since about its last.
+func (r rivalry) requireAlone(began time.Time) error {
 	own, shipped := r.there.last(r.isOwn)
-	if last, ok := r.othersLast(); ok && shipped && own.end.Time.Sub(last.end.Time) < currentFor {
+	last, ok := r.othersLast()
+	if ok && shipped && last.end.Time.After(began) && own.end.Time.Sub(last.end.Time) < currentFor {
 		return r.sharedWith(last)
 	}
 	return nil

@@ -26,3 +26,4 @@ While that connection lasts, it adds one within 200 ms of each change. A process
 **Cost.** For each member and voter: up to five calls a second, one more reading of the metrics in 10 s, and a series in etcd's metrics.
 
 **Test.** `TestAMirrorNoticesARollbackWithMemoryThatLooksLikeADeletion`. `TestAKeyThatIsPutJustBeforeAGapAndDeletedInItEndsNoMigration` guards the other side.
+`TestAMirrorNoticesARollbackWithMemoryToJustBeforeItsLastChange` is expected to fail.

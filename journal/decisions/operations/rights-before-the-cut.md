@@ -43,3 +43,5 @@ Three ways to close the last gap were weighed, and not built:
 
 **Tests** (lab/migrationtest). `TestARightThatIsRevokedOnEtcdReadsNoOldValueEither`, `TestARightThatIsRevokedOnEtcdReadsNoLaterWriteMadeThere` and `TestATokenEndsAtOnceWhenItsUserIsDeletedOnEtcd` failed before.
 `TestAWriteOnItsWayToEtcdDoesNotPassARevocationThere` and `TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd` are expected to fail.
+
+The last gap was weighed once more, from the code alone, and nothing was built. A password that is changed through Swapline also leaves a change that no listing explains. So the first way would end the whole fleet's tokens at each ordinary change of one password, unless the leader kept count of its own changes across elections.
