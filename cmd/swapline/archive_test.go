@@ -30,6 +30,8 @@ func TestARestoreMarksItsDirectoryWhateverFails(t *testing.T) {
 		"s3://backups/prod --until 5",
 		"gs://backups/prod",
 		"",
+		"backup.db --name=",
+		"backup.db --name",
 		"backup.db --bump-revision 1e9",
 		"backup.db --keep-revision --bump-revision 1000",
 		". --until yesterday",

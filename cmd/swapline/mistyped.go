@@ -26,7 +26,7 @@ func reserveForMistyped(ctx context.Context, arguments []string) {
 			*place = value
 		}
 	}
-	if dataDir, _, err := founder.Resolve(); err == nil {
+	if dataDir, _, _ := founder.Resolve(); dataDir != "" {
 		_ = backup.Reserve(ctx, dataDir) // the mistake on the command line is the one to report
 	}
 }

@@ -17,9 +17,10 @@ type Founder struct {
 
 // Resolve checks the flags as `swapline serve` would, and returns the data
 // directory and each voter's peer URLs. There are no voters without --initial-cluster.
+// It returns the directory with an error too, if that is known.
 func (f Founder) Resolve() (dataDir string, voters map[string][]string, err error) {
 	if f.Name == "" {
-		return "", nil, errors.New("--name is empty: give this replica's name")
+		return f.DataDir, nil, errors.New("--name is empty: give this replica's name")
 	}
 	dataDir = cmp.Or(f.DataDir, f.Name+".swapline")
 	if len(f.InitialCluster) == 0 {

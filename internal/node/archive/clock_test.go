@@ -278,3 +278,13 @@ func TestARollbackOfTheDirectoryAtARestorePutsNoTimeInDoubt(t *testing.T) {
 		t.Errorf("the clock was right, yet %v are in doubt", doubts)
 	}
 }
+
+// Promises: restore-10.
+func TestAClockThatIsBrieflyBehindJustAfterABaseRestoresNoLaterWrite(t *testing.T) {
+	dir, files := fixture(t)
+	rewrite(t, dir, files[2], files[2].end.Time, -time.Hour)
+	got, err := restore(t, dir, Target{time: files[1].end.Time.Add(time.Millisecond)}.String())
+	if got != "1:" && !strings.Contains(fmt.Sprint(err), "clock was set back") {
+		t.Errorf("got %q and %v", got, err)
+	}
+}

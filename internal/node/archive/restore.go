@@ -99,7 +99,7 @@ func (p *replay) indexAt(ctx context.Context, t Target) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if err := content.requireSoundTime(p.chain, i+1, t.time); err != nil {
+		if err := content.requireSoundTime(p.files, p.chain, i+1, t.time); err != nil {
 			return 0, err
 		}
 		for _, s := range slices.Backward(content.stretches) {

@@ -206,10 +206,12 @@ func (c chain) lastBy(when time.Time) file {
 
 // requireSoundTime is for a step of the clock that was over before a file was named, which only a point shows.
 // The file is a link of the chain for that time, but not its base.
-func (c *changes) requireSoundTime(links chain, link int, when time.Time) error {
+func (c *changes) requireSoundTime(files catalog, links chain, link int, when time.Time) error {
 	var readings []time.Time
 	if link > 1 {
 		readings = append(readings, links[link-1].end.Time)
+	} else if before, ok := files.last(links[link].comesAfter); ok { // a base's date may be later than the next points
+		readings = append(readings, before.end.Time)
 	}
 	for _, s := range c.stretches {
 		if s.noted {
@@ -229,4 +231,9 @@ func (c *changes) requireSoundTime(links chain, link int, when time.Time) error 
 		}
 	}
 	return nil
+}
+
+// comesAfter reports whether a file of changes goes on from another, which is dated earlier.
+func (f file) comesAfter(other file) bool {
+	return other.kind == kindChanges && other.sameEra(f) && other.end.Index == f.after && byDate(other, f) < 0
 }

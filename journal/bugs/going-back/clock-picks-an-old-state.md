@@ -11,7 +11,7 @@
 **Fix.** Names follow a clock that is set back, and a chain goes from file to file by their indexes. `archive/times.go` reads the dates in the order of writing. A time is refused if the clock showed it twice, or stepped over it on the way there.
 The same rule runs over the points within a file, and across one directory's eras. `snapshot status` lists such times. Both lag metrics now count on the monotonic clock: a clock that was set back had held them at zero.
 
-**Mended after a model-run test of this fix.** A step that was over before the file was named showed in one point alone, so points are now compared with the names around them too.
+**Mended after a model-run test of this fix.** A step that was over before the file was named showed in one point alone, so points are now compared with the names around them too. A second test found the first file after a base left out of that (`TestAClockThatIsBrieflyBehindJustAfterABaseRestoresNoLaterWrite`).
 And a directory that was rolled back at a restore gave the new cluster a lower era than the old, which put all times in doubt. Two clusters' eras now count as ordered only if their revisions agree.
 
 **Options that lost.**

@@ -8,7 +8,7 @@
 
 **Cause.** Flags were checked and the source was opened before the data directory was marked.
 
-**Fix.** The command marks the directory as soon as it knows its name. A first try left out command lines that cannot be parsed, and a model-run test of the fix found four such ways to an empty store. Those are now searched for `--name` and `--data-dir`.
+**Fix.** The command marks the directory as soon as it knows its name. A first try left out command lines that cannot be parsed, and a model-run test of the fix found four such ways to an empty store. Those are now searched for `--name` and `--data-dir`. A second test found an empty `--name`, which now marks a given directory too.
 
 **Cost.** A mistyped restore leaves a marked directory. `TestAURLIsRefusedInPlaceOfAPath` now allows that one.
 
