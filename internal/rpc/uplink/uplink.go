@@ -229,6 +229,7 @@ func inspect(sent []sentWrite, past int, ackDelay time.Duration) (found finding,
 		}
 	}
 	found.roundTrip += ackDelay
+	found.left = bytesOf(sent[gone:])
 	for _, w := range slices.Backward(sent) {
 		if sent[len(sent)-1].at.Sub(w.at) > found.allowed() {
 			break

@@ -200,6 +200,17 @@ func TestOtherTrafficGoesFirst(t *testing.T) {
 	})
 }
 
+// Promises: lease-4.
+func TestTheQueueShrinksAgainAfterTheLinkHasPaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWire(125e6)
+		time.AfterFunc(500*time.Millisecond, func() { w.send(2500e3) }) // 20 ms of somebody else's
+		if longest, share := play(w, 2, crowd{count: 500}); longest > 60*time.Millisecond || share < 0.9 {
+			t.Errorf("the queue reached %v, and the backlog got %.2f of the rate", longest, share)
+		}
+	})
+}
+
 func TestClientsThatAreSlowOrGoneHoldUpNoOthers(t *testing.T) {
 	for name, others := range map[string]crowd{
 		"no room":   {count: 500, stuck: true},

@@ -27,6 +27,7 @@ const (
 type finding struct {
 	at     time.Time
 	passed int // since the last look
+	left   int // still under way
 	ahead  int // under way when the oldest write that is left was made
 	burst  int // written within the allowed time of the newest write
 	// oldest is the age of the first write that is left. roundTrip is on an empty link, for its connection or the last.
@@ -51,6 +52,8 @@ type window struct {
 	periodBegan time.Time
 	periodBytes int
 	lastPassed  time.Time
+	// givenUp is the bytes that were given up on since then. They may yet be in the link's queue.
+	givenUp int
 }
 
 // size is at least what the link is known to carry in targetDelay. A queue that
@@ -63,13 +66,13 @@ func (w *window) size() int {
 func (w *window) learn(f finding) (giveUp bool) {
 	w.measureRate(f)
 	if f.passed > 0 {
-		w.lastPassed = f.at
+		w.lastPassed, w.givenUp = f.at, 0
 	}
 	size := w.size()
 	switch {
 	case min(f.oldest, f.at.Sub(w.lastPassed)) > f.allowed()+w.longestGap():
 		// A full link keeps delivering. So these clients are gone, and there may be many more of them.
-		w.bytes = 2 * size
+		w.bytes, w.givenUp = 2*size, w.givenUp+f.left
 		return true
 	case f.passed == 0:
 	case f.oldest > f.allowed():
@@ -91,6 +94,6 @@ func (w *window) measureRate(f finding) {
 
 // longestGap is the most that a full link takes from one acknowledgement to the next.
 func (w *window) longestGap() time.Duration {
-	seconds := min(2*leastLargeWindow/max(w.rate, 1), longestSilence.Seconds())
+	seconds := min(float64(2*leastLargeWindow+w.givenUp)/max(w.rate, 1), longestSilence.Seconds())
 	return time.Duration(seconds * float64(time.Second))
 }

@@ -42,3 +42,4 @@
 | [weighing-a-write-reads-its-values](weighing-a-write-reads-its-values.md) | Weighing a write read each value that it would copy | fixed |
 | [one-large-event-shuts-out-its-watchers](one-large-event-shuts-out-its-watchers.md) | One large event filled the budget, and its watchers' leases ended | fixed |
 | [events-waiting-for-the-link-refuse-writes](events-waiting-for-the-link-refuse-writes.md) | Events that waited for the link used up the budget, and others' writes were refused | fixed |
+| [link-window-doubles-without-end](link-window-doubles-without-end.md) | After a pause of the link, its window doubled without end, and leases were lost | fixed |

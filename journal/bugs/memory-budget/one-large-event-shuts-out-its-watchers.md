@@ -13,6 +13,8 @@
 | Release 6 | 26 | 469 of 913 | 559 MiB |
 | Fixed | 0 | 0 of 1,983 | 3 MiB |
 
+That run was lucky. Six later ones lost 3 to 28 leases, for [a second cause](link-window-doubles-without-end.md).
+
 **Left as it was.** The test for a stall still ignores what the link allowed. It acts only once half of the pool is in use.
 
 **Tests:** `TestAnEventThatManyStreamsShareIsNotChargedToEach`, `TestQueuedEventsCostTheirConnectionNoCall`.
