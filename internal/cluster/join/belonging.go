@@ -93,6 +93,10 @@ func (s situation) clusterToFollow() ([]answer, error) {
 			"to follow it, give this replica its token or its --store-id", s.ofSeeds)
 	case strongest < hasItsSeeds:
 		return nil, nil
+	case strongest == hasItsPlace && s.ofSeeds != 0 && s.ofSeeds != best.Cluster && !s.hadASeed(best):
+		// An operator may have pointed it at a restore of that cluster.
+		return nil, notYetf("cluster %x has the addresses in --follow, but cluster %x lists this replica as a voter: "+
+			"correct --follow, or stop that cluster", s.ofSeeds, best.Cluster)
 	case strongest == hasItsSeeds && len(claimants) > 0:
 		return nil, notYetf("cluster %x has the addresses in --follow, but cluster %x lists this replica as a voter: "+
 			"correct --follow, give it --store-id, or remove it from that cluster", best.Cluster, claimants[0].Cluster)
@@ -140,11 +144,16 @@ func (s situation) hasRoleIn(a answer) bool {
 	if s.Region != "" && s.stated != 0 && slices.ContainsFunc(a.Members, isSelf) {
 		return true
 	}
+	return s.inherits(a.Members) &&
+		(s.stated != 0 || tokensAgree(a.Token, s.Token) || s.hadASeed(a) || a.Cluster == s.ofSeeds)
+}
+
+// hadASeed reports whether a cluster has, or once had, an address in --follow.
+func (s situation) hadASeed(a answer) bool {
 	isSeed := func(h state.Holder) bool { return peer.Overlap(h.PeerURLs, s.Seeds) }
-	hadASeed := slices.ContainsFunc(a.Members, func(m state.Member) bool {
+	return slices.ContainsFunc(a.Members, func(m state.Member) bool {
 		return peer.Overlap(m.PeerURLs, s.Seeds) || slices.ContainsFunc(m.Formerly, isSeed)
 	})
-	return s.inherits(a.Members) && (s.stated != 0 || tokensAgree(a.Token, s.Token) || hadASeed || a.Cluster == s.ofSeeds)
 }
 
 // tokenRulesOut reports whether members of a cluster have answered with another token, and none with this replica's.

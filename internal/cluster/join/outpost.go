@@ -32,8 +32,6 @@ type Outpost struct {
 	// KeepsUpstream returns at once if it has no upstream, and otherwise when that may have changed or ctx ends.
 	KeepsUpstream func(ctx context.Context)
 
-	// Stop ends the replica at once.
-	Stop func(error)
 	// NeverVotes is set if the settings rule out that it has been a voter.
 	NeverVotes bool
 
@@ -41,6 +39,8 @@ type Outpost struct {
 	// opened is when it began to listen, and inviter stands for the last cluster to have called it to its place.
 	opened  time.Time
 	inviter atomic.Pointer[answer]
+	// claimedAt is when the leader of another cluster last did.
+	claimedAt atomic.Pointer[time.Time]
 }
 
 // NewOutpost returns an Outpost whose functions must be set before Run, and registers its calls with the network.

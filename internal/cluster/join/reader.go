@@ -7,13 +7,10 @@ package join
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
-	"github.com/swapline/swapline/internal/node/datadir"
-	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 )
@@ -66,8 +63,15 @@ func (o *Outpost) serveInvitation(_ context.Context, from peer.Identity, body []
 	return nil, nil
 }
 
-// serveReminder takes a leader's call that has come too late for FindCluster, and comes to the same result.
-// A member with no leader does not call, since it may be left over from before a restore.
+// Claimed reports whether the leader of another cluster has lately called this replica as its voter. It must then
+// serve nobody. Either it follows a trial restore, or that leader is left over from before a real one: only an
+// operator knows which.
+func (o *Outpost) Claimed() bool {
+	at := o.claimedAt.Load()
+	return at != nil && time.Since(*at) < claimLifetime
+}
+
+// serveReminder takes a leader's call that has come too late for FindCluster.
 func (o *Outpost) serveReminder(_ context.Context, _ peer.Identity, body []byte) ([]byte, error) {
 	own := o.store.Identity().Cluster
 	var got reminder
@@ -84,9 +88,12 @@ func (o *Outpost) serveReminder(_ context.Context, _ peer.Identity, body []byte)
 	if o.NeverVotes || o.HasPlace() || o.store.Identity().Regions.Replaced(got.Cluster) {
 		return nil, nil
 	}
-	o.Stop(&store.Doubt{
-		Reason:    fmt.Sprintf("this replica is a voter of cluster %x, and has been following cluster %x", got.Cluster, own),
-		Successor: &datadir.Identity{Cluster: got.Cluster, Members: got.Members, ReadReplica: true},
+	o.claimedAt.Store(new(time.Now()))
+	o.contests.Do(func() {
+		o.logger.Error("refusing clients: this replica follows one cluster, and another lists it as a voter. "+
+			"To keep to the first, stop the other or remove this member from it. "+
+			"To vote in the other, move this data directory away and correct --follow",
+			"follows", hexID(own), "other", hexID(got.Cluster))
 	})
 	return nil, nil
 }

@@ -26,6 +26,12 @@ const (
 	meetingPause = 5 * time.Second
 )
 
+// For reader.go.
+const (
+	// claimLifetime outlasts an election in the cluster that calls.
+	claimLifetime = 10 * time.Second
+)
+
 // For rejoin.go.
 const (
 	// An admission takes a read round, a call back to the applicant and a change of members.

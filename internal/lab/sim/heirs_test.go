@@ -113,6 +113,38 @@ func TestAnEmptiedHeirAnswersFromNoTrialRestoreWhileItsClusterIsDown(t *testing.
 	})
 }
 
+// requireStopAndEmpty requires a replica that two clusters claim to serve neither, and then does as its log says.
+func (o operator) requireStopAndEmpty(m *machine, saved marker) {
+	time.Sleep(yieldTime)
+	o.require(!o.watchFor(3*foundingTime, saved, m), "%s has changed its cluster by itself", m.name)
+	o.require(m.self().Healthy(read.Serializable) != nil, "%s is healthy", m.name)
+	o.require(tryPut(o.ctx, m, callTimeout) != nil, "%s takes a write", m.name)
+	o.wipe(m)
+	o.start(m)
+}
+
+// Promises: join-7.
+func TestAnOldLeaderTakesNoReplicaFromARestoredCluster(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		others, heir, restored := o.machines[:2], o.replaceRunning(o.machines[2])[0], o.newMachine("restored")
+		path, _ := o.backUp()
+		o.crash(append(o.voters(), heir)...)
+		saved := o.restoreOnSome(path, []*machine{restored})
+		heir.config.Follow = []string{restored.PeerURL()}
+		o.wipe(heir)
+		o.start(heir)
+		o.read(saved, heir)
+		o.start(others...)
+		o.watchFor(2*foundingTime, saved, heir)
+		o.wipe(heir)
+		o.start(heir)
+		o.watchFor(2*foundingTime, saved, heir)
+		o.crash(others...)
+		o.read(saved, heir)
+	})
+}
+
 // An empty disk cannot know better until its cluster is back. One that it has quarantined does.
 //
 // Promises: join-7, replace-2.
@@ -132,7 +164,9 @@ func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T
 				}
 				o.start(others...)
 				o.read(saved, others...)
-				o.until(heir, "return to its place", heir.runsAsMember)
+				if !copied {
+					o.requireStopAndEmpty(heir, saved)
+				}
 				o.read(saved, heir)
 				o.awaitVoters(heir)
 			})
@@ -160,7 +194,7 @@ func TestAVoterWithARegionDoesNotStayWithATrialRestore(t *testing.T) {
 		time.Sleep(foundingTime)
 		o.start(others...)
 		o.resume(others[0])
-		o.until(early, "return to its place", early.runsAsMember)
+		o.requireStopAndEmpty(early, saved)
 		o.read(saved, early)
 	})
 }

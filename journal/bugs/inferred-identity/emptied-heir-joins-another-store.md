@@ -23,3 +23,8 @@ An empty disk has no such evidence, so the leader keeps calling an absent heir a
 `TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore` (sim) failed both ways without that. Any voter with `--region` could stray in the same way, and is called too: `TestAVoterWithARegionDoesNotStayWithATrialRestore` failed without it.
 
 **Left.** While its own cluster has no leader or is out of reach, an heir on an empty disk answers from the cluster that its settings describe. Its disk, settings and messages are then those of a new read replica of that cluster. `TestAnEmptiedHeirAnswersFromNoTrialRestoreWhileItsClusterIsDown` is expected to fail.
+
+**A model-run test of the second fix** restored a lost cluster elsewhere, and pointed an emptied old voter at it. Two other old voters then booted, and their leader called it back: its reads went from the new data to the old. The second fix had caused that.
+
+**Third fix.** A real restore looks like a trial, so the replica no longer chooses. It keeps its disk, and refuses clients while such a leader calls and for 10 s more. An empty one waits if its seeds lead to one cluster, and another that never had any of them calls.
+An heir that has strayed must now be emptied again by an operator. `TestAnOldLeaderTakesNoReplicaFromARestoredCluster` (sim) failed without this, and the two tests above now require the stop.
