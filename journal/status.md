@@ -1,10 +1,45 @@
 # Status
 
-As of 2027-01-10. All tests and reviews named here were model-run. The final server is that of 970633f8, with cluster version 6 and file format 4.
+As of 2027-01-10, after the first fixes to release 6. All tests and reviews named here were model-run. The build has cluster version 7 and file format 4.
+
+## Losses and wrong answers
+
+No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). These wrong answers are open:
+
+- **An emptied voter with `--follow`** serves a trial restore or another store at those addresses while its own cluster is down. [Its inputs are a read replica's](bugs/inferred-identity/emptied-heir-joins-another-store.md).
+- **An etcd that is rolled back with its memory** during a migration passes, if it returns to the last 200 ms before a gap.
+- **A rehearsal that ships to production's prefix** while production ships nothing is restored as its successor, until production returns. It has no test.
+- **During an upgrade from release 6,** a change of the archive's key, or a wrong clock on release 6, can go unnoticed. These have no test.
+
+Two holes in access are open: rights that are changed on etcd end late during a migration, and a request behind a proxy can have every right just as authentication is turned off. Neither had a real attempt.
+Short leases can still be lost in a crash on slow disks, at a muted endpoint, at a starved leader, and while a huge revocation list is read.
+
+## Fixed, found and open
+
+| | Count | Fixed | Open |
+|---|---|---|---|
+| Cases that failed on release 6 | 89 | 87 | A voter never catches up under a full load; a slow link holds up a distant watcher |
+| Older bugs | 71 | 13, one of them by reading only, and six more in part. One was refuted | The rest, of which 21 were judged to have no fix in the store |
+| [New finds on real processes](reviews/breaking-release-6-and-its-fixes.md) | 45 | 43 | A slow list that a compaction passes; a waiting Lock at its certificate's expiry |
+
+The [known issues](../docs/known-issues.md) have 42 bugs with a test, five faults of other people's clients, and a list of cases with no test. Over a dozen of the new finds were caused by the fixes themselves.
+
+## What was checked
+
+| Check | Result |
+|---|---|
+| The 89 cases | 85 passed together on 58ccb8d8. Two more needed further fixes, and then passed six and three times |
+| [183 earlier cases](reviews/breaking-release-6-and-its-fixes.md#the-earlier-cases), on fa4ba945 | 178 passed, and one more when adapted. One is a known issue, and three had no verdict |
+| [The fixes' cost](measurements/cost-of-the-fixes-to-release-6.md), for the proxied fleet at 250,000 | None that three runs each could show. Nothing else was timed at size |
+| Rolling upgrades from releases 5 and 6, and all six releases' data | Part of `.ci/run` |
+| `.ci/run` on 1a994a6d | Failed only in the race detector, [for a fault of Go's](bugs/faulty-tests/race-detector-crashes-on-a-due-timer.md). It took 25 minutes |
+
+Not checked: nobody tried to break the fixes after 72b5db2c, nor the last one to borrowed watches. No second model has read the tests that changed after 1a994a6d. The tests were not run on two cores without root, and nothing ran on separate machines.
+Three new tests of the client, and those of the counter's sync, were not seen to fail. The benchmark's lean client lacks the real client's changes.
 
 ## Machines held
 
-The target is 250,000 in each fleet under real conditions, through each of four faults, and the goal 500,000. **The number is 160,000.** [Every run](measurements/sixth-release-figures.md) had right answers.
+This section and the next are release 6's figures. The target is 250,000 in each fleet under real conditions, through each of four faults, and the goal 500,000. **The number is 160,000.** [Every run](measurements/sixth-release-figures.md) had right answers.
 
 | Fleet | A swap | Release 5 at that size | A killed leader, a dark zone, a rolling restart |
 |---|---|---|---|
@@ -39,47 +74,26 @@ Twice as good as any peer holds at the full rates for CPU and for the p99 of the
 These were missed or unproven on earlier builds, and not run again. This file at 3e941192 has a figure for each: anything at 500,000; 20 million keys; large objects; catch-up on volumes; a write p50 of 2.1 ms; idle watches that resume;
 the direct fleet through a power cut or a stalled disk; half an hour of swaps; our client at 400,000; and the proxy's 0.3 ms and 50 MB. A swap of 32 GB, and our client through a rolling restart, have never been run to a verdict.
 
-## Losses and wrong answers
-
-No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-model). The [known issues](../docs/known-issues.md) have 31 bugs with a test, 5 faults of clients, and 15 cases with no test.
-
-- **A fleet of our own clients can collapse on a congested network,** and 31,166 of 150,000 leases ended so. [One cure was tried](measurements/fleets-on-separate-machines.md#the-storm-of-dials-is-not-gone), and taken out again.
-- **Other leases that can be lost:** of 3 s at a starved leader, at a muted endpoint or behind two that are cut off; across a change of leader when a sync takes a tenth of the TTL; while a huge revocation list holds the port; and at an etcd that pauses before a migration's cut-over.
-- **After a rollback that the fault model leaves out,** [a quarantined disk](bugs/forked-history/quarantined-disk-is-compared-too-late.md) does not always stop the store: not beside release 5, nor a read replica's from after a restore. Answers can then be wrong.
-- **With no test:** an etcd that is rolled back with its memory during a migration; two forced promotions that are ordered by their clocks.
-
-## The final check
-
-| Check | Result |
-|---|---|
-| [The promises against a record](reviews/sixth-release-promises.md), by a model that wrote none of the code | Passed on the final server: 178 faults, 1.4 million calls and 11.7 million events, at a light load. It first found two causes of late events, which are fixed. The entry lists what it left out |
-| [183 earlier cases, the upgrade, and five releases' data](reviews/sixth-release-cases.md) | 182 pass, ten of them adapted, and the other is a known issue. They found one fault of memory, which is fixed for floods. The upgrade and all data passed |
-| [New features with old ones](reviews/features-drawn-together.md): 1,700 seeds and 82 runs of `torture` | One fault of tokens, fixed. Seven failures were put down to the tests, though one of those is a late write that is open, and ten more runs failed on starved cores |
-| [Real power cuts and partitions](measurements/fleets-on-separate-machines.md#power-cuts-and-partitions-nothing-was-lost) at 100,000 machines, on 3e941192 | Nothing was lost, and none of 49 million answers was wrong |
-| [Breaking the last fixes](reviews/breaking-the-last-fixes.md) | Five faults. Two are fixed, of which one gave a wrong answer, and two are known issues. No promise covers the fifth |
-| Each crash point in the mode that CI leaves out; `go test ./...` on two cores without root | Passed, once each. The second took 12 minutes |
-| `.ci/run` on 970633f8 | Passed at the first try, in 1,214 s |
-
-[Some promises became narrower, and some tests weaker.](reviews/what-release-6-gave-up.md)
-
 ## Leads
+
+The newest are [with the tests that gave them](reviews/breaking-release-6-and-its-fixes.md#leads).
 
 - 57ab983d spaces out read replicas that find no upstream. It showed no gain, and whole replicas read again after 5.0 s where it was 3.1, in one run each. It stayed because the runs on 500 machines had it. Take it out unless a larger crowd shows a gain.
 - A late load generator puts off its timers with no bound, which may void a run of a power cut or an overload. A bound of 4 s would change no run that can be held.
 - One write through our client took 5.6 s, with its replica cut off and a second voter deaf. On starved cores, three leases of 3 to 5 s ended and four writes timed out. Neither was traced.
 - The door's repeated check of an operator's rights has no test of its own, and the failure that led to it was never reproduced.
-- A drained replica can hang up for seconds on a Go client that offers only HTTP/2. `swapline drain` cannot reach a replica that is at its limit on connections.
-- After two faults in a row, a write can pass the simulator's limit: seeds 1006 and 663039, and CI's 30932 in one run of about 450. The plant `younger-history-wins` is out of date.
-- A removed heir stays listed as a read replica, so `accept` waits for its disk. A partial replica at times leaves for "another history" just after its file, and attaches again at once.
+- After two faults in a row, a write can pass the simulator's limit: seeds 1006 and 663039, and CI's 30932 in one run of about 450.
+- A partial replica at times leaves for "another history" just after its file, and attaches again at once.
 - By default a kernel writes out pages that have been dirty for 30 s, which would end a long lag of the file with a burst. The test machines wait 600 s.
 - Not run: a replacement at a fleet's size, or beside a migration or a forced promotion; a spare under the chart; a fleet of 250,000 names; a cgroup's limit with the larger heap; real jetcd.
-- A conflict stops the whole store, so a false one is an outage. By reading, a mark of the rule between clusters can still follow an empty read replica into its new cluster.
+- A conflict stops the whole store, so a false one is an outage.
 - A partial replica's certificate still has a peer's rights. [A check of prefixes would close nothing](decisions/topologies/partial-replicas.md).
 
 ## Next, in order
 
-1. **Our client's storm of dials.** Run clients like etcd's on the same links as a control, and bound the dials to full replicas.
-2. **The swap of 8 GB.** Time the heap, the pacing and 933c7f30 one by one, and give none of them to a load that has cores to spare.
+1. **A paused voter under a full load,** and then the swap of 8 GB. Time the heap, the pacing and 933c7f30 one by one.
+2. **Memory and overload:** one queue for writes, a heap that keeps its budget, history bounded by its full size, and one slow link that sets no other's pace.
 3. **The tree's cold start.** Borrow only watched keys, and count partial replicas against a small upstream's room.
-4. **Kubernetes with encrypted values:** fewer bytes for a write, and the second term in a dark zone.
-5. **A load generator on other machines,** with a faster network, so that the direct fleet meets its whole crowd.
+4. **The fleets:** the direct one with its whole crowd, and Kubernetes with encrypted values.
+5. **Tests** for the known issues that have none, and the checks that [release 6 gave up](reviews/what-release-6-gave-up.md), of which only some are back.
+6. **Break the last fixes:** the call-back of voters, claims on a bucket, the link's window and `revert`.

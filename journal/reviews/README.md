@@ -55,4 +55,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [breaking-the-last-fixes](breaking-the-last-fixes.md) | Model-run tries at breaking the last fixes, and a second reading of the load generator and of changed tests | current |
 | [what-release-6-gave-up](what-release-6-gave-up.md) | The promises that became narrower since release 5, and the tests that became weaker | current |
 | [uses-of-the-wall-clock](uses-of-the-wall-clock.md) | A model-made list of what the wall clock deletes or picks | current |
-| [breaking-release-6-and-its-fixes](breaking-release-6-and-its-fixes.md) | Nine model-run tests on real processes, the earlier cases, a check of changed tests, and the leads | current |
+| [breaking-release-6-and-its-fixes](breaking-release-6-and-its-fixes.md) | Ten model-run tests on real processes, the earlier cases, a check of changed tests, and the leads | current |

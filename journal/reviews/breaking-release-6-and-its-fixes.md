@@ -2,7 +2,7 @@
 
 **Status:** current.
 
-Nine model-run tests used the unchanged programs as separate processes, each with its own load and checker. Three were of release 6, and six of the fixes. Each find repeated, passed without its trigger, and has an entry under [bugs](../bugs/README.md).
+Ten model-run tests used the unchanged programs as separate processes, each with its own load and checker. Three were of release 6, and seven of the fixes. Each find repeated, passed without its trigger, and has an entry under [bugs](../bugs/README.md).
 
 | Part | Finds | What its record had, with no lost write or wrong answer | Left out |
 |---|---|---|---|
@@ -15,6 +15,7 @@ Nine model-run tests used the unchanged programs as separate processes, each wit
 | Fixes: access and limits | 4 | 1,748 changes of rights beside 116,280 calls | Partitions, slow links, revocation lists |
 | Fixes: leases | 4 | 4,425 leases, most on syncs of 205 ms. None ended early or came back | Read replicas, changes of members, swaps |
 | Fixes: erasure and the log | 2 | 53,487 writes, 154 faults and 31 erasures | The lasting counter, power cuts |
+| The fixes of those finds | 4 | 3,361 leases on slow disks, 70 restores and 41 faults under the client | Quarantined disks, roles of watches |
 
 ## The earlier cases
 
@@ -31,7 +32,7 @@ Of 183 cases from before release 6, 178 passed on fa4ba945.
 ## A check of the changed tests
 
 A model that wrote none of them read the 79 changed files of tests up to 1a994a6d. It found no loosened limit, and two weakenings: a dropped case of a key for encryption, and simulator seeds whose faults had been replaced. It also found promises that the manual had narrowed.
-The key's case is back, as are the old words of disk-14 and access-7. The manual still has five narrower statements, each of which is a bug: an unknown outcome at etcd's quota, `revert` past `--seen`, the log's count after a restart, a lease's age after an absence, and read-6's revocation list.
+The key's case and the seeds' faults are back, as are the old words of disk-14 and access-7. The manual still has five narrower statements, each of which is a known issue: an unknown outcome at the quota, `revert` past `--seen`, the log's count after a restart, a lease's age after an absence, and read-6's revocation list.
 
 ## Leads
 
@@ -40,6 +41,8 @@ Seen, but not traced:
 - A follower that was cut off for 3 s, and whose disk then hung, left 25 writes unknown after 7 s.
 - `history` lacked 5 of 1,822 acknowledged writes in one soak. They may lie between the two eras that it searched. A second soak lacked none of 1,466.
 - Abandoned leases ended up to 100 s late in a cluster of mixed releases. On an overloaded machine, holders lost 156 of 3,890 leases.
+- In another run on slow disks, clients gave up 23 of 3,361 leases, and one that was abandoned ended 51 s late.
+- `snapshot restore` ignores `SWAPLINE_DATA_DIR`.
 - An archive disk that fills never frees itself, since pruning needs a new base.
 - `swapline status --check` exits 0 when its endpoints are in different clusters.
 - One run of the core's soak, with most faults at once, hit its time limit and kept no logs. A voter of release 6 once exited after a pause with no log line.
@@ -47,7 +50,7 @@ Seen, but not traced:
 By reading:
 
 - Before a migration's cut, a `CORRUPT` alarm does not stop the writes that are passed to etcd.
-- `history --since` checks no points inside a file for steps of the clock. A rehearsal can ship while production's shipper is down for over a minute.
+- `history --since` checks no points inside a file for steps of the clock.
 - A lender keeps an old view again at each request, which may lengthen the life of a compacted value. Stalled connections are dropped largest first, but a shared event counts only 256 bytes.
 - A response that a move splits keeps its first fragment's header in Go's client. The proxy holds a reply that is not in fragments whole.
 - A registration whose check of its keys is always refused never learns that they are gone. A flood on a caller's connection to the proxy delays its keep-alives.
