@@ -9,7 +9,7 @@ No lost write is known inside [the fault model](../docs/guarantees.md#the-fault-
 - **An emptied voter with `--follow`** serves a trial restore or another store at those addresses while its own cluster is down. [Its inputs are a read replica's](bugs/inferred-identity/emptied-heir-joins-another-store.md).
 - **An etcd that is rolled back with its memory** during a migration passes, if it returns to the last 200 ms before a gap.
 - **A rehearsal that ships to production's prefix** while production ships nothing is restored as its successor, until production returns. It has no test.
-- **During an upgrade from release 6,** a change of the archive's key, or a wrong clock on release 6, can go unnoticed. These have no test.
+- **During an upgrade from release 6,** a change of the archive's key, or a wrong clock on release 6, can go unnoticed. Of two forced regions, one on release 6 still steps down by the clock. These have no test.
 
 Two holes in access are open: rights that are changed on etcd end late during a migration, and a request behind a proxy can have every right just as authentication is turned off. Neither had a real attempt.
 Short leases can still be lost in a crash on slow disks, at a muted endpoint, at a starved leader, and while a huge revocation list is read.
@@ -20,7 +20,7 @@ Short leases can still be lost in a crash on slow disks, at a muted endpoint, at
 |---|---|---|---|
 | Cases that failed on release 6 | 89 | 87 | A voter never catches up under a full load; a slow link holds up a distant watcher |
 | Older bugs | 71 | 13, one of them by reading only, and six more in part. One was refuted | The rest, of which 21 were judged to have no fix in the store |
-| [New finds on real processes](reviews/breaking-release-6-and-its-fixes.md) | 45 | 43 | A slow list that a compaction passes; a waiting Lock at its certificate's expiry |
+| [New finds on real processes](reviews/breaking-release-6-and-its-fixes.md) | 45 | 42 | A slow list that a compaction passes; a waiting Lock at its certificate's expiry; part of the emptied voter above |
 
 The [known issues](../docs/known-issues.md) have 42 bugs with a test, five faults of other people's clients, and a list of cases with no test. Over a dozen of the new finds were caused by the fixes themselves.
 
@@ -34,7 +34,7 @@ The [known issues](../docs/known-issues.md) have 42 bugs with a test, five fault
 | Rolling upgrades from releases 5 and 6, and all six releases' data | Part of `.ci/run` |
 | `.ci/run` on 1a994a6d | Failed only in the race detector, [for a fault of Go's](bugs/faulty-tests/race-detector-crashes-on-a-due-timer.md). It took 25 minutes |
 
-Not checked: nobody tried to break the fixes after 72b5db2c, nor the last one to borrowed watches. No second model has read the tests that changed after 1a994a6d. The tests were not run on two cores without root, and nothing ran on separate machines.
+Not checked: nobody tried to break the fixes after 1a994a6d, but for the one to the log's trimming. No second model has read the tests that changed after 1a994a6d. The tests were not run on two cores without root, and nothing ran on separate machines.
 Three new tests of the client, and those of the counter's sync, were not seen to fail. The benchmark's lean client lacks the real client's changes.
 
 ## Machines held
