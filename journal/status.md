@@ -28,13 +28,13 @@ The [known issues](../docs/known-issues.md) have 42 bugs with a test, five fault
 
 | Check | Result |
 |---|---|
-| The 89 cases | 85 passed together on 58ccb8d8. Two more needed further fixes, and then passed six and three times |
+| The 89 cases | 87 pass on the server of 14619598, run 16 at a time |
 | [183 earlier cases](reviews/breaking-release-6-and-its-fixes.md#the-earlier-cases), on fa4ba945 | 178 passed, and one more when adapted. One is a known issue, and three had no verdict |
 | [The fixes' cost](measurements/cost-of-the-fixes-to-release-6.md), for the proxied fleet at 250,000 | None that three runs each could show. Nothing else was timed at size |
 | Rolling upgrades from releases 5 and 6, and all six releases' data | Part of `.ci/run` |
 | `.ci/run` on 1a994a6d | Failed only in the race detector, [for a fault of Go's](bugs/faulty-tests/race-detector-crashes-on-a-due-timer.md). It took 25 minutes |
 
-Not checked: nobody tried to break the fixes after 1a994a6d, but for the one to the log's trimming. No second model has read the tests that changed after 1a994a6d. The tests were not run on two cores without root, and nothing ran on separate machines.
+Not checked: nobody tried to break the fixes after 1a994a6d, but for the one to the log's trimming. The tests were not run on two cores without root, and nothing ran on separate machines.
 Three new tests of the client, and those of the counter's sync, were not seen to fail. The benchmark's lean client lacks the real client's changes.
 
 ## Machines held

@@ -34,6 +34,9 @@ Of 183 cases from before release 6, 178 passed on fa4ba945.
 A model that wrote none of them read the 79 changed files of tests up to 1a994a6d. It found no loosened limit, and two weakenings: a dropped case of a key for encryption, and simulator seeds whose faults had been replaced. It also found promises that the manual had narrowed.
 The key's case and the seeds' faults are back, as are the old words of disk-14 and access-7. The manual still has five narrower statements, each of which is a known issue: an unknown outcome at the quota, `revert` past `--seen`, the log's count after a restart, a lease's age after an absence, and read-6's revocation list.
 
+Another model read the later changes, up to 14619598. A merge had dropped the simulator's disaster with a spoiled disk, and a test of borrowing had lost two assertions. Both are back. It judged `waittest.Bubble` as strict, though it explores fewer orders under the race detector.
+Three new tests follow fixes that now refuse or ask where they had acted. With partial replicas, the simulator's switch of regions with an heir has no load.
+
 ## Leads
 
 Seen, but not traced:

@@ -130,6 +130,9 @@ func TestNoCompactionOvertakesABorrowerThatMustAskAgain(t *testing.T) {
 	if err != nil || len(requests) < 2 || !requests[1].again {
 		t.Fatalf("it asked for %+v, and ended with %v", requests, err)
 	}
+	if first, second := requests[0].Want, requests[1].Want; first.Holds == 0 || second.From != first.From {
+		t.Fatalf("it asked for %+v, and then for %+v", first, second)
+	}
 	if events := c.through("z"); len(events) != 2*referredKeys+1 {
 		t.Errorf("the watcher got %d events", len(events))
 	}
