@@ -33,6 +33,7 @@ The [known issues](../docs/known-issues.md) have 42 bugs with a test, five fault
 | [The fixes' cost](measurements/cost-of-the-fixes-to-release-6.md), for the proxied fleet at 250,000 | None that three runs each could show. Nothing else was timed at size |
 | Rolling upgrades from releases 5 and 6, and all six releases' data | Part of `.ci/run` |
 | `.ci/run` on 1a994a6d | Failed only in the race detector, [for a fault of Go's](bugs/faulty-tests/race-detector-crashes-on-a-due-timer.md). It took 25 minutes |
+| `.ci/run` on 1790597c | Failed only in one package under the race detector, [for a fault of its rig](bugs/faulty-tests/background-probe-meets-a-bare-inlet.md). After that fix of one line, only the linters and that package ran again |
 
 Not checked: nobody tried to break the fixes after 1a994a6d, but for the one to the log's trimming. The tests were not run on two cores without root, and nothing ran on separate machines.
 Three new tests of the client, and those of the counter's sync, were not seen to fail. The benchmark's lean client lacks the real client's changes.

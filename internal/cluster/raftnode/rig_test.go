@@ -66,6 +66,7 @@ func startRigAt(t *testing.T, version compat.Version, proven bool) *rig {
 		r.stop(nil)
 		r.finish()
 	})
+	r.blockage.testing = true // so none begins in the background, where it could meet a test's inlet with no connection
 	must(t, r.prover.start(proven))
 	must(t, r.greeter.awaitStartupCheck())
 	must(t, r.startRaft())

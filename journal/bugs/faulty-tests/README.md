@@ -21,3 +21,4 @@
 | [unproven-voter-passed-for-whole](unproven-voter-passed-for-whole.md) | A voter passed for healthy before its disk was proven | fixed |
 | [scripted-operator-missed-two-steps](scripted-operator-missed-two-steps.md) | The simulator's operator missed two steps of the runbooks | fixed |
 | [race-detector-crashes-on-a-due-timer](race-detector-crashes-on-a-due-timer.md) | The race detector crashed in the client's tests | fixed |
+| [background-probe-meets-a-bare-inlet](background-probe-meets-a-bare-inlet.md) | A test of elections crashed now and then | fixed |
