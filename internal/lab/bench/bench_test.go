@@ -59,6 +59,9 @@ func TestClientsThatReconnectOverTLSLogInBesideABystander(t *testing.T) {
 		if during[record.Login].Count != o.Machines || during[record.Reconnect].Count != o.Machines || (during[record.Bystander].Count > 0) != (kind == "lean") {
 			t.Error(r.Report())
 		}
+		if timed := during[record.CrowdLag].Count; timed < o.Machines {
+			t.Errorf("the load generator's own lateness is known for %d dials of %d", timed, o.Machines)
+		}
 	}
 }
 
@@ -158,14 +161,6 @@ func TestLateReadSecondsCoverTheReturnUntilTheEnd(t *testing.T) {
 	})
 	if s.LateReads != 2 || s.LateReadSeconds != 0.02 || s.CatchUp != 2*time.Second || !s.Passed {
 		t.Errorf("the summary is %+v", s)
-	}
-}
-
-func TestACrowdThatTheLoadGeneratorHeldBackIsWarnedOf(t *testing.T) {
-	for waited, want := range map[time.Duration]bool{100 * time.Millisecond: false, time.Second: true} {
-		if s := swapWith(func(_ *Result, observe observer) { observe(record.Backlog, 11*time.Second, waited, nil) }); s.Lagged != want {
-			t.Errorf("after dials waited for %v, the warning is %t", waited, s.Lagged)
-		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // limitedByGenerator reports whether gates failed, and the generator's own lateness could account for each of them.
 func limitedByGenerator(r *Result, s Summary) bool {
-	if r.Record.LeasesNeglected > 0 {
+	if s.Void {
 		return true
 	}
 	explained := 0

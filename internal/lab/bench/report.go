@@ -192,9 +192,6 @@ func (r *Result) doubts() (doubts []string) {
 	if late := r.Relay.Late.Quantile(0.99); late > tolerableRelay {
 		doubts = append(doubts, fmt.Sprintf("Packets between zones were %s late at p99.", Short(late)))
 	}
-	if backlog := s.During.Latency[record.Backlog].P99; backlog > longestWait {
-		doubts = append(doubts, fmt.Sprintf("The load generator thinned the crowd: it dialled %s late.", Short(backlog)))
-	}
 	if late := s.During.Latency[record.TimerLag].Max; late > longestWait {
 		doubts = append(doubts, "The load generator put off watches, keep-alives and dials by "+Short(late)+".")
 	}
@@ -260,6 +257,9 @@ func (r *Result) Line() string {
 		if load, verdict = Count(r.Load.Machines)+" machines", "held"; !s.Passed {
 			verdict = "NOT HELD"
 		}
+	}
+	if s.Void {
+		verdict = "VOID"
 	}
 	pair := func(figure func(Stretch) string) string { return figure(steady) + " > " + figure(during) }
 	return strings.Join([]string{

@@ -33,7 +33,7 @@ func Step(ctx context.Context, options Options, scales []float64, out io.Writer)
 		steps.Results = append(steps.Results, result)
 		s := result.Summary
 		right := result.Record.Wrong == 0 && len(result.Record.LateEvents) == 0 && !result.Record.Unchecked
-		steady := s.Steady.held() && right && result.Timeline.Steady.Length() == options.Steady
+		steady := s.Steady.held() && right && !s.Void && result.Timeline.Steady.Length() == options.Steady
 		through := steady && s.During.held() && s.Passed
 		fmt.Fprintf(out, "%gx: steady %s; during the fault %s; %d µs a request; %.4f late-read seconds; held steadily: %t; held through the fault: %t\n",
 			scale, s.Steady.tails(), s.During.tails(), s.Steady.CPUPerRequest.Microseconds(), s.LateReadSeconds, steady, through)

@@ -29,6 +29,8 @@ const (
 type Summary struct {
 	Passed bool   `json:"passed"`
 	Gates  []Gate `json:"gates"`
+	// Void means that the servers met less than was planned. Such a run has not passed, whatever its figures.
+	Void bool `json:"void"`
 
 	// LateReadSeconds is the linearizable reads that failed or took over 50 ms
 	// in the fault's window, divided by their rate.
@@ -131,9 +133,9 @@ func summarize(r *Result) Summary {
 			s.OtherInstalls += trace.Installs
 		}
 	}
-	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag ||
-		s.During.Latency[record.Backlog].P99 > longestWait // so the servers met a thinner crowd than was planned
-	s.Gates = gates(r, s)
+	s.Lagged = max(s.Steady.Latency[record.Lag].P99, s.During.Latency[record.Lag].P99) > tolerableLag
+	voids := voidGates(r)
+	s.Gates, s.Void = append(gates(r, s), voids...), len(voids) > 0
 	s.Passed = len(failed(s.Gates)) == 0
 	s.GeneratorLimited = limitedByGenerator(r, s)
 	return s
@@ -190,9 +192,6 @@ func gates(r *Result, s Summary) []Gate {
 		{"no wrong answer", r.Record.Wrong == 0, fmt.Sprintf("%d wrong of %s checked", r.Record.Wrong, Count(r.Record.Checked()))},
 		{"no read waits over 500 ms", wait <= longestWait, "longest " + Short(wait)},
 		{"no lease lost", r.Record.LeasesLost == 0, fmt.Sprintf("%d lost", r.Record.LeasesLost)},
-	}
-	if neglected := r.Record.LeasesNeglected; neglected > 0 {
-		list = append(list, Gate{"the load generator renews every lease", false, Count(neglected) + " left for a whole TTL, so the run is void"})
 	}
 	if r.Load.RatedFor > 0 {
 		list = append(list, heldGates(r, s)...)

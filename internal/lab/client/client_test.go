@@ -251,41 +251,6 @@ func TestOverdueTimersLeaveTurnsForTheRest(t *testing.T) {
 	}
 }
 
-func TestTimersGiveWayToLateRequestsUntilTheyAreFarLater(t *testing.T) {
-	for late, givesWay := range map[time.Duration]bool{time.Hour: true, time.Second: false} {
-		loop, err := client.NewLoop()
-		if err != nil {
-			t.Fatal(err)
-		}
-		ctx, stop := context.WithCancel(t.Context())
-		const timers = 2000
-		ran, turns, mostInATurn := 0, 0, 0
-		for range timers {
-			loop.After(-time.Minute, func() {
-				ran++
-				for began := time.Now(); time.Since(began) < 20*time.Microsecond; {
-				}
-			})
-		}
-		before := 0
-		loop.Run(ctx, func(time.Time) time.Duration {
-			turns++
-			if turns > 1 {
-				mostInATurn = max(mostInATurn, ran-before)
-			}
-			before = ran
-			if ran == timers {
-				stop()
-			}
-			return -late
-		})
-		stop()
-		if gaveWay := mostInATurn <= 6; gaveWay != givesWay {
-			t.Errorf("with requests %v late, a turn ran %d timers", late, mostInATurn)
-		}
-	}
-}
-
 func TestABacklogLeavesTurnsForCalls(t *testing.T) {
 	loop, err := client.NewLoop()
 	if err != nil {

@@ -45,6 +45,8 @@ type leanConn struct {
 	token     *field     // from UseToken
 	retired   bool
 	heard     time.Time // when input last came
+	// unread is how long the server's parts of the handshake, and its greeting, lay in the socket.
+	unread time.Duration
 
 	streams streamTable
 	nextID  uint32
@@ -111,6 +113,14 @@ func (c *leanConn) greet(err error) {
 		c.greeted = nil
 		greeted(err)
 	}
+}
+
+// Unread returns how much of the time that a dial took was the loop's own delay in reading. It takes nil too.
+func Unread(conn Conn) time.Duration {
+	if lean, ok := conn.(*leanConn); ok {
+		return lean.unread
+	}
+	return 0
 }
 
 // Call implements Conn.

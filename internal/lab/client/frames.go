@@ -50,6 +50,9 @@ func (h *headerBlock) status() error {
 // read takes in one visit's worth of input, and puts the connection in line again if there is more.
 func (c *leanConn) read(since time.Time) {
 	c.socket.drained, c.socket.allowance = false, readBytes
+	if c.greeted != nil {
+		c.unread += time.Since(since)
+	}
 	if c.handshake != nil && !c.shakeHands() {
 		return
 	}

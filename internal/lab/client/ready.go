@@ -21,14 +21,19 @@ const (
 	fullTurn  = time.Millisecond
 	shortTurn = 100 * time.Microsecond
 	longWait  = 250 * time.Millisecond
-	// While requests are late, timers and the second line give way until they are this many times as late.
-	giveWay = 8
+	// While requests are late, timers, the second line and the backlog give way until they are giveWay
+	// times as late, but for no more than mostPutOff. Otherwise the servers would meet less than was planned.
+	giveWay    = 8
+	mostPutOff = 250 * time.Millisecond
 	// turnWrites is about how many sockets can be written to in a full turn.
 	turnWrites      = 64
 	shortTurnWrites = turnWrites / int(fullTurn/shortTurn)
 	// pollBatch is how many sockets one poll can report.
 	pollBatch = 1024
 )
+
+// putOff is how long other work gives way to requests just now.
+func (l *Loop) putOff() time.Duration { return min(giveWay*l.late, mostPutOff) }
 
 // visit is a place in a line.
 type visit struct {
@@ -78,7 +83,7 @@ func (l *Loop) serve(line, least int) {
 	}
 	least = min(least, len(l.ready[line]))
 	since, now, turn := l.ready[line][0].since, time.Now(), fullTurn
-	if line == unasked && now.Sub(since) < longWait+giveWay*l.late && (l.behind || len(l.backlog.work) == 0) {
+	if line == unasked && now.Sub(since) < longWait+l.putOff() && (l.behind || len(l.backlog.work) == 0) {
 		turn = shortTurn
 	}
 	for until := now.Add(turn); len(l.ready[line]) > 0 && (least > 0 || now.Before(until)); now = time.Now() {

@@ -76,7 +76,7 @@ func (l *Loop) runTimers(now time.Time) {
 		if l.OnTimers != nil {
 			l.OnTimers(due, now)
 		}
-		if now.Sub(due) < giveWay*l.late {
+		if now.Sub(due) < l.putOff() {
 			turn, writes = shortTurn, shortTurnWrites
 		}
 	}

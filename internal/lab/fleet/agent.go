@@ -80,17 +80,18 @@ func (l *link) leave() {
 }
 
 // connect has the agent dial its home, unless it is doing so.
-func (a *agent) connect(pause time.Duration) {
+func (a *agent) connect(due time.Time, pause time.Duration) {
 	if !a.dialling {
 		a.dialling = true
-		a.shard.whenFree(func() { a.dial(pause) })
+		a.shard.whenFree(func() { a.dial(due, pause) })
 	}
 }
 
 // dial goes on until it gets through, pausing longer each time.
-func (a *agent) dial(pause time.Duration) {
+func (a *agent) dial(due time.Time, pause time.Duration) {
 	s, began, failure := a.shard, time.Now(), a.shard.failure
 	a.dialer().Dial(s.ctx, a.home, func(conn client.Conn, err error) {
+		s.record.Observe(record.CrowdLag, due, began.Add(client.Unread(conn)), nil)
 		frozen := failure.froze(a.home) || s.failure.froze(a.home)
 		if now := time.Now(); !frozen && (err == nil || now.Sub(began) >= client.CallTimeout) { // a refusal says nothing of a running server
 			s.record.Observe(record.Connect, began, now, err)
@@ -113,8 +114,8 @@ func (a *agent) dialled(conn client.Conn, pause time.Duration, err error) {
 	if s.obstacle = err; a.joined && a.watches == nil && !a.lostAt.IsZero() {
 		a.resume(a.home) // its home may have died since it gave up its watches
 	}
-	s.loop.After(pause/2+rand.N(pause), func() {
-		s.whenFree(func() { a.dial(min(2*pause, longestRedial)) })
+	s.after(pause/2+rand.N(pause), func(due time.Time) {
+		s.whenFree(func() { a.dial(due, min(2*pause, longestRedial)) })
 	})
 }
 
@@ -186,10 +187,10 @@ func (a *agent) lose(l *link, err error) {
 	a.setLink(nil)
 	s.obstacle = err
 	if !l.Retired() {
-		s.loop.After(resendAfter, func() {
+		s.after(resendAfter, func(due time.Time) {
 			if l.Retired() {
 				s.loop.After(client.CallTimeout, l.Close)
-				a.connect(resendAfter)
+				a.connect(due, resendAfter)
 			} else if a.link == nil {
 				a.connected(l)
 			}
@@ -200,21 +201,24 @@ func (a *agent) lose(l *link, err error) {
 	pause := resendAfter
 	if client.Silent(err) { // all of a replica's agents notice together, and one thread could not dial for them at once
 		pause = rand.N(detoursOver)
-		s.loop.After(pause, a.detour)
+		s.after(pause, func(due time.Time) {
+			s.noteCrowdLag(due)
+			a.detour()
+		})
 		pause += detoursOver
 	}
-	s.loop.After(pause, func() { a.connect(resendAfter) })
+	s.after(pause, func(due time.Time) { a.connect(due, resendAfter) })
 }
 
 // drop gives up the agent's watches, ends its connection and dials again. It reports false if there was none.
-func (a *agent) drop(end func(*link)) bool {
+func (a *agent) drop(due time.Time, end func(*link)) bool {
 	old := a.link
 	if old != nil {
 		a.shard.checkIntake()
 		a.setLink(nil)
 		a.watches, a.resumed, a.lostAt = nil, 0, time.Now()
 		a.shard.loop.Defer(func() { end(old) })
-		a.connect(retryPause)
+		a.connect(due, retryPause)
 	}
 	return old != nil
 }

@@ -41,7 +41,7 @@ func TestAnAgentWhoseHomeDiesWhileItReconnectsResumesElsewhere(t *testing.T) {
 	a := s.agents[0]
 	s.do(func() {
 		servers[a.home].Stop()
-		a.drop((*link).leave)
+		a.drop(time.Now(), (*link).leave)
 	})
 	if s.await(func() int { return a.lostAt.Compare(time.Time{}) }) > 0 {
 		t.Error("it waits for its home")

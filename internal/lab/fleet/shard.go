@@ -80,7 +80,7 @@ func newShard(config Config, index, count int) (*shard, error) {
 		random: rand.New(rand.NewPCG(config.Seed, uint64(index))),
 		record: record.New(), scale: 1,
 	}
-	s.dialer.Roaming, s.dialer.WhenFree = config.Roaming, s.whenFree
+	s.dialer.Roaming, s.dialer.WhenFree = config.Roaming, s.dialWhenFree
 	s.dialer.OnExtra = s.noteExtra
 	s.reader.shard, s.scanner.shard = s, s
 	s.reader.atOnce, s.reader.afterPause = s.reader.newRetryLine(0), s.reader.newRetryLine(clientBackoff)
@@ -127,6 +127,24 @@ func (s *shard) whenFree(run func()) {
 		s.record.Observe(record.Backlog, due, time.Now(), nil)
 		run()
 	})
+}
+
+// dialWhenFree is whenFree for the dials that a lean copy makes by itself.
+func (s *shard) dialWhenFree(dial func()) {
+	due := time.Now()
+	s.whenFree(func() {
+		s.noteCrowdLag(due)
+		dial()
+	})
+}
+
+// noteCrowdLag is called as a dial or a watch begins that was due then.
+func (s *shard) noteCrowdLag(due time.Time) { s.record.Observe(record.CrowdLag, due, time.Now(), nil) }
+
+// after runs a function on the loop once the pause is over, and tells it when that was.
+func (s *shard) after(pause time.Duration, run func(due time.Time)) {
+	due := time.Now().Add(pause)
+	s.loop.After(pause, func() { run(due) })
 }
 
 func (s *shard) noteExtra(extra client.Extra) {
@@ -190,7 +208,7 @@ func (s *shard) joinNext() {
 	if s.started < len(s.everyone) {
 		a := s.everyone[s.started]
 		s.started++
-		a.connect(retryPause)
+		a.connect(time.Now(), retryPause)
 	}
 }
 
@@ -198,7 +216,7 @@ func (s *shard) joinNext() {
 func (s *shard) reconnect() error {
 	s.do(func() {
 		for _, a := range s.everyone {
-			a.drop((*link).Close)
+			a.drop(time.Now(), (*link).Close)
 		}
 	})
 	if left := s.await(s.disconnected); left > 0 {

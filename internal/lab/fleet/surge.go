@@ -34,7 +34,7 @@ func (s *shard) surge() {
 		s.loop.After(time.Until(due), func() {
 			s.inFlight--
 			s.record.Observe(record.Lag, due, time.Now(), nil)
-			if a.drop((*link).leave) && !s.plan.Resume {
+			if a.drop(due, (*link).leave) && !s.plan.Resume {
 				for _, w := range a.watchers {
 					w.heard = nil
 				}

@@ -129,7 +129,10 @@ func (a *agent) listen(stream *watchStream, only int64) client.Stream {
 					w.orphan = true
 				}
 			}
-			s.loop.After(clientBackoff, func() { a.resume(l.endpoint) })
+			s.after(clientBackoff, func(due time.Time) {
+				s.noteCrowdLag(due)
+				a.resume(l.endpoint)
+			})
 		}
 	})
 }

@@ -22,3 +22,4 @@
 | [scripted-operator-missed-two-steps](scripted-operator-missed-two-steps.md) | The simulator's operator missed two steps of the runbooks | fixed |
 | [race-detector-crashes-on-a-due-timer](race-detector-crashes-on-a-due-timer.md) | The race detector crashed in the client's tests | fixed |
 | [background-probe-meets-a-bare-inlet](background-probe-meets-a-bare-inlet.md) | A test of elections crashed now and then | fixed |
+| [a-thinned-crowd-passed](a-thinned-crowd-passed.md) | The benchmark passed runs whose crowd its load generator had thinned | fixed |
