@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/swapline/swapline/internal/storage/backend"
+	"github.com/swapline/swapline/internal/wait/waittest"
 )
 
 // write stores the records from one number to before another, and deletes each seventh that is 1,000 older.
@@ -78,22 +79,26 @@ func (r *replica) fetchAll(t *testing.T, donor *replica, fetch func() (File, err
 }
 
 func TestOnlyWhatIsMissingIsSent(t *testing.T) {
-	donor, r := newPair(t, noiseAt)
-	r.fetchAll(t, donor, func() (File, error) { return r.fetchFrom(t, donor, 0) })
-	if sent, missed := testutil.ToFloat64(donor.donor.sentBytes), float64(allRecords-heldRecords)*1000; sent > missed+1.2e6 {
-		t.Errorf("%.0f bytes were sent, and %.0f were missing", sent, missed)
-	}
+	waittest.Bubble(t, func(t *testing.T) {
+		donor, r := newPair(t, noiseAt)
+		r.fetchAll(t, donor, func() (File, error) { return r.fetchFrom(t, donor, 0) })
+		if sent, missed := testutil.ToFloat64(donor.donor.sentBytes), float64(allRecords-heldRecords)*1000; sent > missed+1.2e6 {
+			t.Errorf("%.0f bytes were sent, and %.0f were missing", sent, missed)
+		}
+	})
 }
 
 func TestDifferenceResumes(t *testing.T) {
-	donor, r := newPair(t, noiseAt)
-	limit := 5 << 10 // which breaks the first connections among the outlines
-	if share := r.fetchAll(t, donor, func() (File, error) { limit *= 2; return r.fetchPartOrStall(t, donor, limit) }); share > 0.3 {
-		t.Errorf("%.2f of the file was sent", share)
-	}
-	if resumed := testutil.ToFloat64(r.receiver.resumed); resumed < 3 {
-		t.Errorf("resumed %v times, want at least 3", resumed)
-	}
+	waittest.Bubble(t, func(t *testing.T) {
+		donor, r := newPair(t, noiseAt)
+		limit := 5 << 10 // which breaks the first connections among the outlines
+		if share := r.fetchAll(t, donor, func() (File, error) { limit *= 2; return r.fetchPartOrStall(t, donor, limit) }); share > 0.3 {
+			t.Errorf("%.2f of the file was sent", share)
+		}
+		if resumed := testutil.ToFloat64(r.receiver.resumed); resumed < 3 {
+			t.Errorf("resumed %v times, want at least 3", resumed)
+		}
+	})
 }
 
 // fetchPartOrStall is fetchPart, and counts as promising even if no whole piece got through.
@@ -126,15 +131,16 @@ func TestOldFileThatIsWrongCostsOnlyBytes(t *testing.T) {
 		"another cluster's":   {held: func(i int) []byte { return noiseAt(i + 1) }, mostSent: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			donor, r := newPair(t, c.held)
-			if c.flip {
-				r.flipBitIn(t, noiseAt(500)) // the scrub, which would stop the replica, gets there last
-			}
-			share := r.fetchAll(t, donor, func() (File, error) { return r.fetchFrom(t, donor, 0) })
-			if resumed := testutil.ToFloat64(r.receiver.resumed); share > c.mostSent || resumed < 1 || resumed > 5 {
-				t.Errorf("%.2f of the file was sent, after %v detours", share, resumed)
-			}
+			waittest.Bubble(t, func(t *testing.T) {
+				donor, r := newPair(t, c.held)
+				if c.flip {
+					r.flipBitIn(t, noiseAt(500)) // the scrub, which would stop the replica, gets there last
+				}
+				share := r.fetchAll(t, donor, func() (File, error) { return r.fetchFrom(t, donor, 0) })
+				if resumed := testutil.ToFloat64(r.receiver.resumed); share > c.mostSent || resumed < 1 || resumed > 5 {
+					t.Errorf("%.2f of the file was sent, after %v detours", share, resumed)
+				}
+			})
 		})
 	}
 }

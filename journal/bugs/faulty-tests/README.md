@@ -23,3 +23,4 @@
 | [race-detector-crashes-on-a-due-timer](race-detector-crashes-on-a-due-timer.md) | The race detector crashed in the client's tests | fixed |
 | [background-probe-meets-a-bare-inlet](background-probe-meets-a-bare-inlet.md) | A test of elections crashed now and then | fixed |
 | [a-thinned-crowd-passed](a-thinned-crowd-passed.md) | The benchmark passed runs whose crowd its load generator had thinned | fixed |
+| [transfer-tests-raced-the-clock](transfer-tests-raced-the-clock.md) | The tests of transfers raced a real clock | fixed |
