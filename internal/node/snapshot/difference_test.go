@@ -82,7 +82,8 @@ func TestOnlyWhatIsMissingIsSent(t *testing.T) {
 	waittest.Bubble(t, func(t *testing.T) {
 		donor, r := newPair(t, noiseAt)
 		r.fetchAll(t, donor, func() (File, error) { return r.fetchFrom(t, donor, 0) })
-		if sent, missed := testutil.ToFloat64(donor.donor.sentBytes), float64(allRecords-heldRecords)*1000; sent > missed+1.2e6 {
+		sent, missed := testutil.ToFloat64(donor.donor.sentBytes), float64(allRecords-heldRecords)*1000
+		if sent > missed+1.2e6 {
 			t.Errorf("%.0f bytes were sent, and %.0f were missing", sent, missed)
 		}
 	})
@@ -92,7 +93,8 @@ func TestDifferenceResumes(t *testing.T) {
 	waittest.Bubble(t, func(t *testing.T) {
 		donor, r := newPair(t, noiseAt)
 		limit := 5 << 10 // which breaks the first connections among the outlines
-		if share := r.fetchAll(t, donor, func() (File, error) { limit *= 2; return r.fetchPartOrStall(t, donor, limit) }); share > 0.3 {
+		share := r.fetchAll(t, donor, func() (File, error) { limit *= 2; return r.fetchPartOrStall(t, donor, limit) })
+		if share > 0.3 {
 			t.Errorf("%.2f of the file was sent", share)
 		}
 		if resumed := testutil.ToFloat64(r.receiver.resumed); resumed < 3 {

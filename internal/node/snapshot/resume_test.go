@@ -98,7 +98,8 @@ func TestBrokenTransferStartsAfreshWhereItCannotResume(t *testing.T) {
 			check(t, err)
 			expectEntries(t, file.View(), index)
 			file.Discard()
-			if r.expectUntouched(t); testutil.ToFloat64(r.receiver.resumed) != 0 {
+			r.expectUntouched(t)
+			if testutil.ToFloat64(r.receiver.resumed) != 0 {
 				t.Errorf("%s: the transfer was resumed", name)
 			}
 		}
