@@ -1,14 +1,16 @@
 package follow
 
 import (
-	"fmt"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/swapline/swapline/internal/cluster/sift"
 	"github.com/swapline/swapline/internal/compat"
-	"github.com/swapline/swapline/internal/lab/knownbug"
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
@@ -21,12 +23,57 @@ func TestPartialReplicasCountAgainstAFullUpstreamsRoom(t *testing.T) {
 	s := &Server{ServerOptions: ServerOptions{Store: disk.Store, FanOut: 1}}
 	s.Sifter, s.below = sift.New(disk.Store, prometheus.NewRegistry()), []*downstream{{id: crowd + 1}}
 	req := request{Newest: compat.Newest, TakesFile: true, Part: &part{Prefixes: state.Prefixes{"a"}, Afresh: true}}
-	for id := range uint64(crowd) {
-		s.considerPartial(id+1, req, answer{Sifts: true, Beat: beat{Position: Position{Current: true}}})
+	askAll := func() int {
+		for id := range uint64(crowd) {
+			s.considerPartial(id+1, req, answer{Sifts: true, Beat: beat{Position: Position{Current: true}}})
+		}
+		return len(s.partial)
 	}
-	var fault error
-	if len(s.partial) == crowd {
-		fault = fmt.Errorf("an upstream that has no room takes all of %d partial replicas", crowd)
+	storetest.Equal(t, "partial replicas at an upstream that has no room", askAll(), 0)
+	s.below = nil
+	storetest.Equal(t, "partial replicas at one that feeds no whole replica", askAll(), crowd)
+}
+
+func TestPartialReplicasHaveThePlacesThatWholeOnesLeave(t *testing.T) {
+	for _, c := range []struct{ cores, fanOut, whole, want int }{
+		{cores: 1, whole: 0, want: 64},
+		{cores: 1, whole: 1, want: 42},
+		{cores: 1, whole: 3, want: 0},
+		{cores: 1, whole: 4, want: 0}, // a voter
+		{cores: 2, whole: 4, want: 42},
+		{cores: 8, whole: 8, want: 256},
+		{cores: 8, fanOut: 2, whole: 1, want: 256},
+		{cores: 8, fanOut: 2, whole: 2, want: 0},
+	} {
+		if got := partialRoom(c.cores, c.fanOut, c.whole); got != c.want {
+			t.Errorf("%+v has room for %d", c, got)
+		}
 	}
-	knownbug.Fails(t, fault)
+}
+
+func TestTheLastPartialReplicasGiveWayToAWholeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fanOut = 1 << 10 // so that any number of cores leaves some room, and not the most
+		s := &Server{ServerOptions: ServerOptions{FanOut: fanOut}}
+		for id := range uint64(partialRoom(cores.Most(), fanOut, 0)) {
+			s.partial = append(s.partial, &downstream{id: id + 1, partial: true})
+		}
+		first, last := s.partial[0], s.partial[len(s.partial)-1]
+		for partialRoom(cores.Most(), fanOut, len(s.below)) == len(s.partial) {
+			s.below = append(s.below, &downstream{})
+		}
+		toldToLeave := func(d *downstream) bool {
+			var b beat
+			storetest.Must(t, s.giveNotice(d, &b))
+			return b.Leaving
+		}
+		storetest.Equal(t, "the last is told to leave", toldToLeave(last), true)
+		time.Sleep(noticeTime + beatInterval)
+		storetest.Equal(t, "the first is told to leave", toldToLeave(first), false)
+		if err := s.giveNotice(last, &beat{}); !errors.Is(err, errDisplaced) {
+			t.Errorf("after its notice, the last one's feed goes on with %v", err)
+		}
+		s.below = nil
+		storetest.Equal(t, "it is told to leave once there is room again", toldToLeave(last), false)
+	})
 }

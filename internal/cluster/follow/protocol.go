@@ -117,6 +117,7 @@ type beat struct {
 	// Spared is set by a leader that has followers, who should do the feeding.
 	Spared bool
 	// Leaving is set by a sender that is about to stop, or to run out of entries since its disk hangs.
+	// It is also set for a partial replica that has lost its place.
 	Leaving bool   `json:",omitempty"`
 	Zone    string `json:",omitempty"`
 	// Voter is set by a read replica that follows one directly.

@@ -1,6 +1,9 @@
 package follow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// At the Tidewater rates a downstream takes a twentieth of a core, and the log and the file a third.
@@ -12,7 +15,8 @@ const (
 	mostFanOut           = 8
 	mostCompressedFanOut = 16
 
-	// A partial replica costs its upstream little beyond the requests that it passes up.
+	// A partial replica costs its upstream little beyond the requests that it passes up. These are for one that feeds
+	// no whole replica.
 	partialPerCore = 64
 	mostPartial    = 256
 )
@@ -37,6 +41,13 @@ func (r role) fanOut() int {
 		most = mostCompressedFanOut
 	}
 	return min(max(voterFanOutPerCore*r.cores, leastVoterFanOut), most)
+}
+
+// partialRoom returns how many partial replicas fit in the places that whole ones have left. Whole ones come first,
+// since each brings more room than it takes. So partial ones end up where a slow upstream delays no branch.
+func partialRoom(cores, fanOut, whole int) int {
+	places := cmp.Or(fanOut, fanOutPerCore*cores) // they take little of the link, so its limits do not count
+	return min(partialPerCore*cores*max(places-whole, 0)/places, mostPartial)
 }
 
 // appointments spaces out the replicas that were declined, and will ask again.

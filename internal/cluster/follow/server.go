@@ -81,7 +81,9 @@ type downstream struct {
 	fetching bool
 	// moved is when it was last seen to take some of that.
 	moved time.Time
-	zone  string
+	// displaced is when a partial one lost its place, if it has.
+	displaced time.Time
+	zone      string
 	// cards are from its last ack that had any.
 	cards []census.Card
 }
@@ -367,6 +369,9 @@ func (s *Server) send(ctx context.Context, conn *peer.Conn, d *downstream, resum
 		}
 		if d.partial {
 			s.Sifter.Land(d.id)
+			if err := s.giveNotice(d, &b); err != nil {
+				return err
+			}
 		}
 		frame, err := b.frame()
 		if err == nil {

@@ -1,9 +1,10 @@
 package follow
 
-// The upstream's side of a feed to a partial replica. Those need no log and feed nobody, so they have room of their own.
+// The upstream's side of a feed to a partial replica. Those need no log and feed nobody.
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/state"
 )
+
+var errDisplaced = errors.New("a whole replica has taken the partial one's place")
 
 // sifts goes by the file, since a partial replica's milestones are made of its digests.
 func (s *Server) sifts() bool {
@@ -31,8 +34,7 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	}
 	reply.TooOld = req.Part.Afresh || !s.Sifter.Reaches(req.Part.Have)
 	reply.Busy = reply.TooOld && s.Sifter.Busy(id)
-	full := len(s.partial) >= min(partialPerCore*cores.Most(), mostPartial) && !slices.ContainsFunc(s.partial, func(d *downstream) bool { return d.id == id })
-	if full || s.declines(req, reply) {
+	if !s.hasPartialPlace(id) || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
 			reply.Appointment = s.forFiles.next(time.Now(), fileGap)
 		}
@@ -41,6 +43,29 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	d := &downstream{id: id, partial: true, newest: req.Newest}
 	s.partial, reply.Accepted = append(s.partial, d), true
 	return d, reply
+}
+
+// hasPartialPlace gives the room to those that came first. A replica's next feed takes its last one's place. It needs mu.
+func (s *Server) hasPartialPlace(id uint64) bool {
+	room := partialRoom(cores.Most(), s.FanOut, s.placesTaken())
+	return len(s.partial) < room || slices.ContainsFunc(s.partial[:room], func(d *downstream) bool { return d.id == id })
+}
+
+// giveNotice tells a partial replica that has lost its place to find another, and fails if that takes too long.
+func (s *Server) giveNotice(d *downstream, b *beat) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.hasPartialPlace(d.id):
+		d.displaced = time.Time{}
+		return nil
+	case d.displaced.IsZero():
+		d.displaced = time.Now()
+	case time.Since(d.displaced) > noticeTime:
+		return errDisplaced
+	}
+	b.Leaving = true
+	return nil
 }
 
 // lacksPart reports whether this replica has not gone on from a partial one, by more than their histories show.

@@ -81,6 +81,12 @@ const (
 	failedFetchPause = time.Second
 )
 
+// For sifting.go.
+const (
+	// noticeTime is how long a partial replica that has lost its place is still fed. It looks for another at each beat.
+	noticeTime = 2 * time.Second
+)
+
 // For zones.go.
 const (
 	// zoneTimeout is how long a replica waits for a busy donor in its own zone, before it takes a file from outside.

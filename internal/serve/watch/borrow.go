@@ -22,7 +22,7 @@ type loan struct {
 
 	head  int64         // the hub's, afterwards
 	pause time.Duration // before the next loan
-	news  bool          // the peer had events
+	news  bool          // the peer had later revisions
 	more  bool          // and has more already
 }
 
@@ -74,17 +74,21 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	}
 	h := l.hub
 	var asked request
-	var wanted bool
+	var f *fetch
 	h.await(func() {
-		if asked.Want.From, wanted = choose(); wanted {
-			h.promised, asked.Want.Within = append(h.promised, asked.Want.From), h.opts.Held
+		if from, wanted := choose(); wanted {
+			f = h.beginFetch(from)
+			asked.Want.From, asked.Want.Within = from, f.within
 			h.describeWatchers(&asked)
 		}
 	})
-	if !wanted {
+	if f == nil {
 		return o
 	}
-	defer h.inbox.post(func() { h.promised = h.promised[:len(h.promised)-1] })
+	defer h.inbox.post(func() { h.endFetch(f) })
+	if f.within == nil {
+		asked.Want.Within = h.opts.Held
+	}
 	if asked.Want.PrevKV && h.opts.Ready() && time.Since(h.unresolvedAt) >= referralRest {
 		asked.file = h.opts.Pin()
 		defer asked.file.Release()
@@ -106,14 +110,14 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 			refusal = errHugeRevision
 			return false
 		}
-		l.news, o = l.news || len(x.events) > 0, outcome{next: x.through + 1, more: x.more}
-		first := x.from == start
+		l.news, o = l.news || x.from <= x.through, outcome{next: x.through + 1, more: x.more}
 		ahead.count(x)
-		return h.inbox.post(func() { h.shelve(x, first) }) && o.more && ahead.awaitRoom(start, o.next) && l.err == nil
+		return h.inbox.post(func() { h.shelve(x, f) }) && o.more && ahead.awaitRoom(start, o.next) &&
+			l.err == nil && !f.spoiled.Load()
 	}
 	err := l.from(asked, rule, take)
 	if errors.Is(err, errUnresolved) {
-		// The rest stays promised meanwhile, or a swap would have its watchers end as compacted.
+		// The fetch lasts meanwhile, or a swap would have its watchers end as compacted.
 		h.opts.Logger.Debug("asking peers for previous values too", "reason", err)
 		h.unresolvedAt = time.Now()
 		asked.Want.From, asked.Want.Holds, asked.again = max(start, o.next), 0, true
@@ -178,12 +182,17 @@ func (h *Hub) wantParked(least int64) func() (int64, bool) {
 }
 
 // shelve takes an excerpt. The first of a request says that no current watcher needs what comes before it.
-func (h *Hub) shelve(x *excerpt, first bool) {
-	if first {
+func (h *Hub) shelve(x *excerpt, f *fetch) {
+	if x.from == f.from {
 		h.skipTo(min(x.from-1, x.through))
 	}
-	if x.from <= x.through {
-		h.metrics.borrowed.Add(float64(len(x.events)))
+	h.metrics.borrowed.Add(float64(len(x.events)))
+	switch x.within = f.within; {
+	case x.from > x.through:
+	case x.through >= f.lacksFrom:
+		f.spoiled.Store(true)
+		x.reach(false)
+	default:
 		h.shelf.put(x)
 	}
 	if !x.more { // else others may be about to join it

@@ -14,7 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/wait"
 	"github.com/swapline/swapline/internal/wait/waittest"
@@ -75,11 +74,9 @@ func TestOnlyWatchedKeysAreBorrowed(t *testing.T) {
 		revision := w.Do(put("watched", "1")).Revision
 		w.level(w.helpers[:]...)
 		c.expect(fmt.Sprint(revision, " PUT watched=1"))
-		var fault error
 		if fetched := testutil.ToFloat64(w.hub.metrics.borrowed); fetched > 1 {
-			fault = fmt.Errorf("%v events were fetched for a watcher that is due one", fetched)
+			w.t.Errorf("%v events were fetched for a watcher that is due one", fetched)
 		}
-		knownbug.Fails(w.t, fault)
 	})
 }
 

@@ -73,8 +73,8 @@ func (h *Hub) catchUp() (more bool) {
 	// The peer's view may be older than this file.
 	gone, _ := h.lowestReadable(0, mark)
 	gone = min(gone, mark.Floor)
-	for _, from := range h.promised {
-		gone = min(gone, from)
+	for _, f := range h.fetches {
+		gone = min(gone, f.from)
 	}
 	h.cancelCompacted(0, gone)
 	hindmost, ok := h.lowestReadable(0, mark)

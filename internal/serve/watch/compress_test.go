@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"slices"
 	"strings"
@@ -21,7 +22,7 @@ func TestExcerptsArePackedOnlyForABorrowerThatUnpacksThem(t *testing.T) {
 	lend := func(unpacks bool) (sent int, events []byte) {
 		line, asked := &packingLine{}, request{Want: Want{From: 2}, Unpacks: unpacks}
 		encoded, _ := encode(asked)
-		if err := newLender(f.Pin).Lender.Lend(line, encoded); err != nil {
+		if err := newLender(f.Pin).Lender.Lend(context.Background(), line, encoded); err != nil {
 			t.Fatal(err)
 		}
 		sent = len(slices.Concat(line.frames...))

@@ -36,6 +36,7 @@ type excerpt struct {
 	forms [2]*chunk
 
 	// Owned by the hub's goroutine, once the excerpt is on the shelf.
+	within  schema.SpanSet // that of its fetch
 	touched time.Time
 	onReach func(used bool) // tells its request of the first use, or that there will be none; nil after that
 }

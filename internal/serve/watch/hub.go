@@ -107,8 +107,9 @@ type Hub struct {
 	outside  outsiders
 	shelf    shelf
 	recent   recentEvents
-	promised []int64 // where each request to a peer that is under way began
-	visited  int64   // where the last pass ended of those that go round the cohorts
+	fetches  []*fetch
+	watched  watchedKeys
+	visited  int64 // where the last pass ended of those that go round the cohorts
 	passes   int
 	sweep    sweep
 	pacer    pacer
@@ -127,7 +128,7 @@ type Hub struct {
 func NewHub(opts Options) *Hub {
 	h := &Hub{
 		opts:        opts,
-		Lender:      Lender{pin: opts.Pin, ready: opts.Ready},
+		Lender:      Lender{pin: opts.Pin, ready: opts.Ready, turns: newTurns()},
 		inbox:       newInbox(),
 		firstStream: wait.NewSignal(),
 		current:     &cohort{next: 1},
@@ -370,6 +371,7 @@ func (h *Hub) dismiss(s *Stream) {
 }
 
 func (h *Hub) add(w *watcher) {
+	h.dropLacking(w)
 	w.stream.watchers[w.id] = w
 	w.stream.watching.Store(true)
 	w.stream.account.Add(w.bytes())

@@ -2,11 +2,14 @@ package watch
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/schema"
@@ -22,6 +25,9 @@ const (
 	largeExcerpt = 2 * excerptBytes
 	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
 	largestExcerpt = 32 << 20
+	// loansPerCore is how many requests a lender answers in a second. A borrower makes up to a hundred, and a voter
+	// may have hundreds of borrowers while they wait for files. Those then take turns.
+	loansPerCore = 250
 )
 
 // A Want says which excerpt a hub needs.
@@ -107,6 +113,7 @@ type Lender struct {
 
 	pin   func() *backend.View
 	ready func() bool
+	turns *rate.Limiter
 
 	changes changeLog
 	grace   grace
@@ -115,9 +122,18 @@ type Lender struct {
 	recent   recentKeys
 }
 
+// newTurns lets a tenth of a second's requests come at once.
+func newTurns() *rate.Limiter {
+	perSecond := loansPerCore * cores.Most()
+	return rate.NewLimiter(rate.Limit(perSecond), perSecond/10)
+}
+
 // Lend answers one request on a line: with a ruling, and then with every excerpt up to the
 // present, as fast as the line takes them. All come from one view, so no compaction overtakes the borrower.
-func (l *Lender) Lend(line Line, encoded []byte) error {
+func (l *Lender) Lend(ctx context.Context, line Line, encoded []byte) error {
+	if err := l.turns.Wait(ctx); err != nil {
+		return err
+	}
 	var asked request
 	if err := decode(encoded, &asked); err != nil {
 		return err

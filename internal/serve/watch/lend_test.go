@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -67,7 +68,7 @@ func overLine(lender *Hub, cross func() error, exchange func(Line) error) error 
 	lending.Go(func() {
 		defer hangUp()
 		if request, err := far.ReadFrame(); err == nil {
-			_ = lender.Lender.Lend(far, request) // the borrower sees the line close
+			_ = lender.Lender.Lend(context.Background(), far, request) // the borrower sees the line close
 		}
 	})
 	return exchange(near)
@@ -98,6 +99,7 @@ func TestBacklogComesInOneRequestThatNoCompactionOvertakes(t *testing.T) {
 	f := newFixture(t, 0)
 	c := f.connect(nobody)
 	c.watch(key("a"))
+	f.haveBorrowed("b")
 	f.lagBehindLender()
 	var want []string
 	for i := range 24 {

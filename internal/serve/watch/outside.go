@@ -136,7 +136,7 @@ func (h *Hub) wantForCohorts(level bool) (want outsideWant) {
 		}
 		o.spans, o.prevKV = keysOf(all), slices.ContainsFunc(all, func(w *watcher) bool { return w.prevKV })
 	}
-	o.spans = widened(o.spans)
+	o.spans = widened(o.spans, wantedKeyBytes)
 	want.Within, want.PrevKV, want.From = slices.Clone(o.spans), o.prevKV, o.cohorts[0].next
 	limit := h.outsideLimit()
 	if _, begun := o.cohorts.between(0, limit+2); want.From <= limit && (!level || begun > 1 || len(o.pauses) > 0) {

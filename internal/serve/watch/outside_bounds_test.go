@@ -104,7 +104,7 @@ func TestWidenedKeysFitARequestAndLoseNone(t *testing.T) {
 		}
 		keys, spans = append(keys, key), append(spans, schema.SpanOf(key, nil))
 	}
-	set := widened(schema.SetOf(spans))
+	set := widened(schema.SetOf(spans), wantedKeyBytes)
 	if size := len(outsideWant{Want: Want{Within: set}}.encode()); size > wantedKeyBytes {
 		t.Errorf("the request has %d bytes", size)
 	}

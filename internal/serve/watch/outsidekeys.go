@@ -31,17 +31,17 @@ func keysOf(watchers []*watcher) (set schema.SpanSet) {
 	return set
 }
 
-func fitsRequest(set schema.SpanSet) bool {
+func requestBytes(set schema.SpanSet) int {
 	size := 0
 	for _, s := range set {
 		size += len(s.From) + len(s.To) + spanOverhead
 	}
-	return size <= wantedKeyBytes
+	return size
 }
 
-// widened returns a set that fits a request and has at least the same keys. It cuts them to ever shorter prefixes.
-func widened(set schema.SpanSet) schema.SpanSet {
-	for length := longestPrefix; !fitsRequest(set); length = length * 3 / 4 {
+// widened returns a set with at least the same keys, in at most so many bytes. It cuts them to ever shorter prefixes.
+func widened(set schema.SpanSet, mostBytes int) schema.SpanSet {
+	for length := longestPrefix; requestBytes(set) > mostBytes; length = length * 3 / 4 {
 		var wider schema.SpanSet
 		for _, s := range set {
 			if s.From = s.From[:min(len(s.From), length)]; len(s.To) > length {

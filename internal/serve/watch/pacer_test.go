@@ -19,6 +19,7 @@ func (w *world) crowdWithBacklog() (crowd []*client, events []string, quiet *cli
 	}
 	quiet = w.connect(nobody)
 	quiet.watch(key("quiet"))
+	w.haveBorrowed("b")
 	for range 400 {
 		w.Do(put("b", strings.Repeat("v", 96<<10)))
 		events = append(events, fmt.Sprint(w.Do(put("a", strings.Repeat("v", 8<<10))).Revision, " PUT a=vvvvvvvv"))

@@ -79,7 +79,8 @@ func (ps *parties) prune(p *party) bool {
 }
 
 func (p *party) want() outsideWant {
-	want := outsideWant{Want: Want{From: p.revision, Within: widened(keysOf(p.watchers))}, Through: p.revision, NoPut: true, NoDelete: true}
+	keys := widened(keysOf(p.watchers), wantedKeyBytes)
+	want := outsideWant{Want: Want{From: p.revision, Within: keys}, Through: p.revision, NoPut: true, NoDelete: true}
 	for _, w := range p.watchers {
 		want.PrevKV = want.PrevKV || w.prevKV && !p.atFloor
 		want.NoPut, want.NoDelete = want.NoPut && w.noPut, want.NoDelete && w.noDelete

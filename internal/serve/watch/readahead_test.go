@@ -17,7 +17,7 @@ func (w *world) overtakeRequest(events int, delay time.Duration) (_ *client, res
 	backlog := w.writeBacklog("a")
 	w.helpers[0].delay.Store(int64(10 * time.Millisecond))
 	for asked := false; !asked; time.Sleep(time.Millisecond) {
-		w.hub.await(func() { asked = len(w.hub.promised) > 0 })
+		w.hub.await(func() { asked = len(w.hub.fetches) > 0 })
 	}
 	w.replay(w.local, events)
 	c.expect(backlog[:events]...)

@@ -50,7 +50,7 @@ func BenchmarkReturn(b *testing.B) {
 	lender := newLender(store.Pin)
 	lend := func(b *testing.B, previous bool, line Line) {
 		asked, _ := encode(request{Want: Want{From: file.Mark().Revision + 1, PrevKV: previous}})
-		if err := lender.Lender.Lend(line, asked); err != nil {
+		if err := lender.Lender.Lend(context.Background(), line, asked); err != nil {
 			b.Fatal(err)
 		}
 	}

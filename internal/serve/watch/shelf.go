@@ -69,19 +69,28 @@ func (s *shelf) tidy(useless func(*excerpt) bool) {
 	for _, x := range s.excerpts {
 		bytes += cap(x.frame().bytes)
 	}
-	s.excerpts = slices.DeleteFunc(s.excerpts, func(x *excerpt) bool {
+	s.drop(func(x *excerpt) bool {
 		surplus := count > shelfExcerpts || bytes > s.limit && x.onReach == nil
 		if x.isLarge() && x.isHeld() || !surplus && !useless(x) && time.Since(x.touched) < shelfLife {
 			return false
 		}
 		bytes, count = bytes-cap(x.frame().bytes), count-1
-		x.reach(false)
-		x.release()
 		return true
 	})
 	if len(s.excerpts) > 0 {
 		s.reminder.Reset(shelfLife)
 	}
+}
+
+func (s *shelf) drop(unwanted func(*excerpt) bool) {
+	s.excerpts = slices.DeleteFunc(s.excerpts, func(x *excerpt) bool {
+		if !unwanted(x) {
+			return false
+		}
+		x.reach(false)
+		x.release()
+		return true
+	})
 }
 
 func (s *shelf) clear() {

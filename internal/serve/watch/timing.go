@@ -157,3 +157,11 @@ const (
 	// logTimeout is how long a watcher waits, without moving, for the log to bring events that the peers have compacted.
 	logTimeout = 3 * time.Second
 )
+
+// For watched.go.
+const (
+	// listLife is how long the keys of a watcher that has ended may still be asked for.
+	listLife = time.Second
+	// longestSpoiled is how long new watchers may spoil one request after another, before one asks for all keys.
+	longestSpoiled = 100 * time.Millisecond
+)

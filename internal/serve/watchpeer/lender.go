@@ -37,7 +37,7 @@ func (l *Lender) ServeLine(ctx context.Context, conn *peer.Conn) {
 			for wait.Sleep(working, linePulse) && line.WriteFrames(nil) == nil {
 			}
 		}()
-		err = l.Events.Lend(line, request)
+		err = l.Events.Lend(ctx, line, request)
 		if done(); err != nil {
 			l.Logger.Debug("stopped sending events to a peer", "error", err)
 			return

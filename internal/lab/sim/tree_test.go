@@ -1,0 +1,94 @@
+//go:build !race
+
+package sim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/swapline/swapline/internal/lab/torture"
+	"github.com/swapline/swapline/internal/state"
+)
+
+func (o operator) metricSum(name string, machines ...*machine) (sum float64) {
+	for _, m := range machines {
+		metrics, err := m.Metrics(o.ctx)
+		o.must(err)
+		sum += metrics[name]
+	}
+	return sum
+}
+
+// Promises: watch-4.
+func TestAReadReplicaThatWaitsForAFileBorrowsOnlyWhatIsWatched(t *testing.T) {
+	playStory(t, 1, func(o operator) {
+		leader, _ := o.installWithShortLogs()
+		empty := o.machines[o.Voters]
+		o.wipe(empty)
+		empty.disk.setPlan(stalledFetch)
+		o.start(empty)
+		time.Sleep(5 * time.Second)
+		const writes = 20
+		first := o.write(leader)
+		o.hear(empty, func() (last marker) {
+			for i := range writes {
+				o.putNoise(leader, fmt.Sprint("file/", i), 1<<10)
+				last = o.write(leader)
+			}
+			return last
+		})
+		borrowed := o.metricSum("swapline_watch_events_fed_total", empty)
+		o.require(borrowed == writes, "%v events were borrowed for a watcher that is due %d", borrowed, writes)
+
+		ctx, cancel := context.WithTimeout(o.ctx, patience)
+		defer cancel()
+		watch, err := pb.NewWatchClient(empty.conn()).Watch(ctx)
+		o.must(err)
+		o.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+			CreateRequest: &pb.WatchCreateRequest{Key: []byte("file/"), RangeEnd: []byte("file0"), StartRevision: first.revision},
+		}}))
+		for heard := 0; heard < writes; {
+			reply, err := watch.Recv()
+			o.must(err)
+			for _, event := range reply.Events {
+				o.require(string(event.Kv.Key) == fmt.Sprint("file/", heard), "event %d is of %s", heard, event.Kv.Key)
+				heard++
+			}
+		}
+		o.require(o.installs(empty) == 0, "it has had a file meanwhile")
+	})
+}
+
+// Promises: replica-2.
+func TestAPartialReplicaMakesWayForWholeOnesAndRefusesNoRead(t *testing.T) {
+	playStory(t, 3, func(o operator) {
+		whole, partial := o.machines[o.Voters:o.Voters+2], o.machines[o.Voters+2]
+		for _, m := range o.machines {
+			m.config.FanOut = 1
+		}
+		partial.config.Prefixes = state.NewPrefixes(markerKey)
+		o.install(torture.Load{})
+		o.crash(whole...)
+		time.Sleep(2 * time.Minute) // until it has climbed, and left the leader
+		feeders := except(o.voters(), o.leaderAmong(o.voters()))
+		o.require(o.metricSum("swapline_partial_replicas", feeders...) == 1, "no follower feeds the partial replica")
+
+		o.start(whole...)
+		for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			saved := o.write(feeders[0])
+			o.must(o.call(func(ctx context.Context) error { return o.tryRead(ctx, partial, saved) }))
+		}
+		fed := 0.0
+		for _, m := range except(o.machines, partial) {
+			partials := o.metricSum("swapline_partial_replicas", m)
+			o.require(partials == 0 || o.metricSum("swapline_downstream_replicas", m) == partials,
+				"%s feeds it beside a whole replica, with a fan-out of 1", m.name)
+			fed += partials
+		}
+		o.require(fed == 1, "%v replicas feed it", fed)
+	})
+}
