@@ -68,25 +68,28 @@ func eachExcerpt(view *backend.View, want Want, visit func(excerpt []byte) error
 		if len(begun) == 0 {
 			return nil
 		}
-		if err := b.useAll(begun[0], visit); err != nil {
+		ended, err := b.useAll(begun[0], visit)
+		if ended || err != nil {
 			return err
 		}
 	}
 }
 
 // useAll itself reads the rest of a stretch that has a large revision, so that only one such is in memory.
-func (b *backlog) useAll(s stretch, visit func([]byte) error) error {
-	for from := s.from; from != 0 && from < s.end; {
+// It reports whether the stretch had the last excerpt, as one that names a huge revision is.
+func (b *backlog) useAll(s stretch, visit func([]byte) error) (ended bool, _ error) {
+	from := s.from
+	for from != 0 && from < s.end {
 		r, ok := <-s.readings
 		if !ok || errors.Is(r.err, errHugeRevision) {
 			r = b.read(from, s.end, largestExcerpt)
 		}
 		if err := b.use(r, visit); err != nil {
-			return err
+			return false, err
 		}
 		from = r.next
 	}
-	return nil
+	return from == 0, nil
 }
 
 func (b *backlog) read(from, end int64, most int) (r reading) {

@@ -18,7 +18,9 @@ import (
 type loan struct {
 	hub  *Hub
 	from source
-	err  error
+	// passHuge is [Hub.borrowHuge].
+	passHuge func(revision int64) error
+	err      error
 
 	head  int64         // the hub's, afterwards
 	pause time.Duration // before the next loan
@@ -34,13 +36,14 @@ type outcome struct {
 	next  int64 // the first revision that it did not bring
 	floor int64 // the peer's, if it has compacted that
 	more  bool  // the peer has that revision
+	huge  bool  // but it is too large for an excerpt
 }
 
 // borrow fetches what follows the head, and then what the parked watchers need,
 // the earliest first. If the peer has compacted either, the watchers below its
 // floor are cancelled, unless they have a reprieve.
-func (h *Hub) borrow(from source, forHead, forParked reprieve) (loan, error) {
-	l := loan{hub: h, from: from}
+func (h *Hub) borrow(from source, passHuge func(revision int64) error, forHead, forParked reprieve) (loan, error) {
+	l := loan{hub: h, from: from, passHuge: passHuge}
 	var headServed time.Time
 	serveHead := func() {
 		if time.Since(headServed) < headTurn {
@@ -102,9 +105,9 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	}
 	var refusal error
 	take := func(x *excerpt) bool {
-		o = outcome{next: x.from, floor: x.floor}
-		if x.floor != 0 {
-			return false // borrow decides
+		o = outcome{next: x.from, floor: x.floor, huge: x.huge}
+		if x.floor != 0 || x.huge {
+			return false
 		}
 		if x.isLarge() && !h.shelf.hasRoom() {
 			refusal = errHugeRevision
@@ -126,6 +129,10 @@ func (l *loan) serve(choose func() (int64, bool), between func()) (o outcome) {
 	}
 	if errors.Is(err, errStopped) {
 		err = nil
+	}
+	if err == nil && o.huge {
+		err = l.passHuge(o.next)
+		l.news, o = true, outcome{next: o.next, more: err == nil}
 	}
 	l.more, l.err = l.more || o.more, errors.Join(l.err, refusal, err)
 	return o

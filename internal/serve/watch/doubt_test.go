@@ -148,7 +148,7 @@ func (s *rightsStory) borrowAndBreak() {
 			}
 			return nil
 		}, func(line Line) error { return streamed(line, asked, rule, take) })
-	}, noReprieve, noReprieve)
+	}, refuseHuge, noReprieve, noReprieve)
 }
 
 // apply moves the file on as the applier would.

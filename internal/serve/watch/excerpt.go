@@ -27,6 +27,7 @@ type excerpt struct {
 	from, through int64
 	more          bool  // the peer has later revisions
 	floor         int64 // if it is not zero, the peer has compacted from, and there are no events
+	huge          bool  // from is too large for an excerpt, and there are no events
 	hasPrevious   bool
 	crowdedOut    bool // it is large, and there is no room for streams to keep it
 
@@ -70,6 +71,7 @@ func parseExcerpt(frame []byte, want Want) (*excerpt, error) {
 		return nil, errBadExcerpt
 	}
 	x.through, x.more, x.floor = summary.Header.GetRevision(), summary.Fragment, summary.CompactRevision
+	x.huge = summary.Canceled
 	x.forms[x.form(true)] = &chunk{bytes: frame[:eventsEnd], size: eventsEnd, pooled: true}
 	return x, nil
 }

@@ -125,9 +125,11 @@ func (f *fixture) swap() {
 
 // borrow gives the hub what a peer with the whole store would.
 func (f *fixture) borrow() error {
-	_, err := f.hub.borrow(f.peer(func() {}), noReprieve, noReprieve)
+	_, err := f.hub.borrow(f.peer(func() {}), refuseHuge, noReprieve, noReprieve)
 	return err
 }
+
+func refuseHuge(int64) error { return errHugeRevision }
 
 func noReprieve(int64) bool { return false }
 

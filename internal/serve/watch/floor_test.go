@@ -41,7 +41,7 @@ func TestAPeersFloorIsNotToldOnceTheFileHasAHigherOne(t *testing.T) {
 	f.lagBehindLender()
 	f.Do(put("a", "2"), put("a", "3"), put("a", "4"), &pb.CompactionRequest{Revision: 3})
 	// The watcher's reprieve is refused only after the file has come.
-	_, err := f.hub.borrow(f.peer(func() {}), func(int64) bool {
+	_, err := f.hub.borrow(f.peer(func() {}), refuseHuge, func(int64) bool {
 		f.Do(&pb.CompactionRequest{Revision: 4})
 		f.mu.Lock()
 		defer f.mu.Unlock()

@@ -333,7 +333,7 @@ func TestWatcherCreatedDuringAFetchStillGetsPreviousValues(t *testing.T) {
 	c := f.connect(nobody)
 	_, err := f.hub.borrow(f.peer(func() {
 		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true})
-	}), noReprieve, noReprieve)
+	}), refuseHuge, noReprieve, noReprieve)
 	if err := errors.Join(err, f.borrow()); err != nil {
 		t.Fatal(err)
 	}
@@ -347,7 +347,7 @@ func TestWatcherCreatedDuringAFetchOfLaterRevisionsSkipsNothing(t *testing.T) {
 	f.lag()
 	f.Do(put("a", "1"), put("a", "2"))
 	create := sync.OnceFunc(func() { c.watch(key("a")) })
-	_, err := f.hub.borrow(f.peer(create), noReprieve, noReprieve)
+	_, err := f.hub.borrow(f.peer(create), refuseHuge, noReprieve, noReprieve)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,7 +23,7 @@ const (
 	excerptSlack = 32 << 10
 	// An excerpt over largeExcerpt ends with a large revision.
 	largeExcerpt = 2 * excerptBytes
-	// largestExcerpt bounds one with a huge revision, for which watchers must wait for their own file.
+	// largestExcerpt bounds one with a large revision. A larger one is huge: see borrowhuge.go.
 	largestExcerpt = 32 << 20
 	// loansPerCore is how many requests a lender answers in a second. A borrower makes up to a hundred, and a voter
 	// may have hundreds of borrowers while they wait for files. Those then take turns.
@@ -43,6 +43,7 @@ type Want struct {
 	AuthRevision uint64
 
 	compresses func(size int) bool // the lender's own; nil for none
+	namesHuge  bool                // the same: the request's TakesHuge
 }
 
 var (
@@ -85,7 +86,7 @@ func appendEvents(b []byte, r backend.Reader, want Want, end int64, mostBytes in
 }
 
 // appendExcerpt answers a Want with whole revisions before end, as an encoded WatchResponse. Its header
-// says through which, Fragment that there are more, and CompactRevision that From is gone.
+// says through which, Fragment that there are more, CompactRevision that From is gone, and Canceled that it is huge.
 // It also returns where the next one starts, or zero if this is the last.
 func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes int) (_ []byte, next int64, err error) {
 	mark := r.Mark()
@@ -95,11 +96,17 @@ func appendExcerpt(b []byte, r backend.Reader, want Want, end int64, mostBytes i
 	case want.From < mark.Floor:
 		excerpt.CompactRevision = mark.Floor
 	default:
-		if b, end, err = appendEvents(b, r, want, min(end, mark.Revision+1), mostBytes); err != nil {
+		start := len(b)
+		b, end, err = appendEvents(b, r, want, min(end, mark.Revision+1), mostBytes)
+		switch huge, isHuge := errors.AsType[hugeRevision](err); {
+		case isHuge && huge.revision > want.From:
+			return appendExcerpt(b[:start], r, want, huge.revision, mostBytes)
+		case isHuge && want.namesHuge && mostBytes >= largestExcerpt:
+			b, excerpt.Header.Revision, excerpt.Canceled = b[:start], want.From-1, true
+		case err != nil:
 			return nil, 0, err
-		}
-		if excerpt.Header.Revision = end - 1; end <= mark.Revision {
-			excerpt.Fragment, next = true, end
+		case end <= mark.Revision:
+			excerpt.Header.Revision, excerpt.Fragment, next = end-1, true, end
 		}
 	}
 	b, err = proto.MarshalOptions{}.MarshalAppend(b, excerpt)
@@ -164,6 +171,7 @@ func (l *Lender) Lend(ctx context.Context, line Line, encoded []byte) error {
 	if compressing, ok := line.(CompressingLine); ok && asked.Unpacks {
 		asked.Want.compresses = compressing.Compresses
 	}
+	asked.Want.namesHuge = asked.TakesHuge
 	if asked.Want.Holds == 0 {
 		_, err := l.send(line, head, events, asked.Want)
 		return err

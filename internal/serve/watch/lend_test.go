@@ -87,7 +87,7 @@ func (f *fixture) stream(cross func()) (requests []request) {
 	_, err := f.hub.borrow(func(asked request, rule func(ruling), take func(*excerpt) bool) error {
 		requests = append(requests, asked)
 		return overLine(f.lender, func() error { cross(); return nil }, func(line Line) error { return streamed(line, asked, rule, take) })
-	}, noReprieve, noReprieve)
+	}, refuseHuge, noReprieve, noReprieve)
 	if err != nil {
 		f.t.Fatal(err)
 	}

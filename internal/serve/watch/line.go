@@ -28,6 +28,8 @@ type request struct {
 	Claims []watchedRanges
 	// Unpacks says that excerpts may come compressed. Release 5 compresses nothing without it.
 	Unpacks bool
+	// TakesHuge says that the last excerpt may only name a huge revision. Releases 5 and 6 close the line instead.
+	TakesHuge bool
 
 	file *backend.View // the borrower's, if the Want has its revision
 	// again is set if it goes on from one that was unresolved.
@@ -40,7 +42,7 @@ type source func(asked request, rule func(ruling), take func(*excerpt) bool) err
 
 // streamed is the other end of [Lender.Lend]. After an error the line is out of step.
 func streamed(line Line, asked request, rule func(ruling), take func(*excerpt) bool) error {
-	asked.Unpacks = true
+	asked.Unpacks, asked.TakesHuge = true, true
 	frame, err := encode(asked)
 	if err != nil {
 		return err

@@ -66,7 +66,7 @@ func (h *Hub) ServeOutside(ctx context.Context, ask AskOutside) {
 		case want.From == 0:
 			<-asking.Done()
 		case apart != nil:
-			level, err = false, h.fetchForParty(asking, ask, want, apart)
+			level, err = false, h.fetchForParty(asking, ask, want, &h.outside.parties, apart)
 		default:
 			level, err = h.fetchOutside(asking, ask, want)
 		}

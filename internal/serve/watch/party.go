@@ -91,21 +91,21 @@ func (p *party) want() outsideWant {
 	return want
 }
 
-func (h *Hub) fetchForParty(ctx context.Context, ask AskOutside, want outsideWant, p *party) error {
+func (h *Hub) fetchForParty(ctx context.Context, ask AskOutside, want outsideWant, ps *parties, p *party) error {
 	x, err := ask.excerpt(ctx, want)
 	huge := errors.Is(err, errHugeRevision)
 	if err == nil {
 		h.awaitHead(ctx, p.revision)
 	}
 	h.await(func() {
-		switch ps := &h.outside.parties; {
+		switch {
 		case !ps.prune(p):
 		case huge:
 			ps.halve(p)
 		case err != nil, p.revision > h.outsideLimit():
 			ps.queue = append(ps.queue, p)
 		default:
-			h.serveParty(p, x)
+			h.serveParty(ps, p, x)
 		}
 	})
 	if huge {
@@ -115,10 +115,10 @@ func (h *Hub) fetchForParty(ctx context.Context, ask AskOutside, want outsideWan
 }
 
 // serveParty gives the watchers their revision, and sends them back to the cohorts.
-func (h *Hub) serveParty(p *party, x *excerpt) {
+func (h *Hub) serveParty(ps *parties, p *party, x *excerpt) {
 	var own cohorts
 	for _, w := range p.watchers {
-		h.outside.parties.seats.remove(w)
+		ps.seats.remove(w)
 		own.at(p.revision).add(w)
 	}
 	if x.floor != 0 {

@@ -42,7 +42,7 @@ func (f *fixture) lagWithPrevious(t *testing.T, write func()) (wants []Want, byt
 	}
 	for taken := (loan{more: true}); taken.more; {
 		var err error
-		if taken, err = f.hub.borrow(source, noReprieve, noReprieve); err != nil {
+		if taken, err = f.hub.borrow(source, refuseHuge, noReprieve, noReprieve); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -126,7 +126,7 @@ func TestNoCompactionOvertakesABorrowerThatMustAskAgain(t *testing.T) {
 		return overLine(f.lender, func() error { return nil }, func(line Line) error {
 			return streamed(line, asked, rule, take)
 		})
-	}, noReprieve, noReprieve)
+	}, refuseHuge, noReprieve, noReprieve)
 	if err != nil || len(requests) < 2 || !requests[1].again {
 		t.Fatalf("it asked for %+v, and ended with %v", requests, err)
 	}

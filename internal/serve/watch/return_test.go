@@ -105,7 +105,7 @@ func timeBorrowing(b *testing.B, file *backend.View, line recordedLine, everythi
 	source := func(asked request, rule func(ruling), take func(*excerpt) bool) error {
 		return streamed(&line, asked, rule, take)
 	}
-	if _, err := h.borrow(source, noReprieve, noReprieve); err != nil {
+	if _, err := h.borrow(source, refuseHuge, noReprieve, noReprieve); err != nil {
 		b.Fatal(err)
 	}
 	for current := false; !current; time.Sleep(time.Millisecond) {

@@ -29,6 +29,8 @@ type Cluster interface {
 	Transferring() bool
 	// UseLine calls exchange with a line to a peer's [Lender.Lend], which is reused unless that fails.
 	UseLine(ctx context.Context, to Peer, exchange func(Line) error) error
+	// AskOutside is an [AskOutside]. Any goroutine may call it.
+	AskOutside(ctx context.Context, request []byte) (reply []byte, err error)
 }
 
 // A Peer says whom to ask for an excerpt.
@@ -170,7 +172,8 @@ func (t *tender) keepCurrent(ctx context.Context) bool {
 // borrow takes one loan, and pauses unless there is more. It stays with a peer for as long as that has news.
 func (t *tender) borrow(ctx context.Context) (loan, bool) {
 	peer := Peer{Turn: t.turn, Upstream: t.misses%askUpstreamEvery == askUpstreamEvery-1}
-	loan, err := t.hub.borrow(t.source(ctx, peer), t.forHead, t.forParked)
+	passHuge := func(revision int64) error { return t.hub.borrowHuge(ctx, t.cluster.AskOutside, revision) }
+	loan, err := t.hub.borrow(t.source(ctx, peer), passHuge, t.forHead, t.forParked)
 	t.misses++
 	if err == nil && loan.news {
 		t.misses = 0

@@ -58,7 +58,7 @@ func TestANewWatcherTakesNoExcerptThatLacksItsKeys(t *testing.T) {
 		ignoreRuling := func(asked request, _ func(ruling), take func(*excerpt) bool) error {
 			return f.peer(func() {})(asked, func(ruling) {}, take)
 		}
-		if _, err := f.hub.borrow(ignoreRuling, noReprieve, noReprieve); err != nil {
+		if _, err := f.hub.borrow(ignoreRuling, refuseHuge, noReprieve, noReprieve); err != nil {
 			t.Fatal(err)
 		}
 		current.expect("3 PUT a=2")

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/statetest"
 )
@@ -131,6 +132,14 @@ func (w *world) UseLine(_ context.Context, to Peer, exchange func(Line) error) e
 		}
 		return nil
 	}, exchange)
+}
+
+func (w *world) AskOutside(ctx context.Context, request []byte) ([]byte, error) {
+	if w.leader.down.Load() || w.noLoans.Load() {
+		return nil, errUnreachable
+	}
+	lender, claim := &newLender(w.leader.Pin).Lender, memory.NewPool(memory.ClientBytes).NewAccount().Claim()
+	return lender.LendOutside(ctx, request, &claim, appliedAtOnce)
 }
 
 func (c *client) hasEnded() bool {

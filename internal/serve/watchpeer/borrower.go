@@ -69,7 +69,7 @@ func (b *Borrower) choose(to watch.Peer) (_ peer.Address, ok bool) {
 	return b.last, ok
 }
 
-// AskOutside asks a partial replica's upstream for events of the keys that its file lacks.
+// AskOutside asks the upstream, which for a voter is the leader, for events of some keys.
 func (b *Borrower) AskOutside(ctx context.Context, request []byte) ([]byte, error) {
 	way, valid := b.Routes.Get()
 	if way.Upstream.URL == "" {

@@ -46,11 +46,11 @@ func (l *Lender) ServeLine(ctx context.Context, conn *peer.Conn) {
 }
 
 // ServeOutside answers [peer.CallOutside]. It refuses a replica that compared its history
-// with an earlier run's, since a rollback may have given revisions another meaning.
+// with an earlier run's, since a rollback may have given revisions another meaning. A voter names no run.
 func (l *Lender) ServeOutside(ctx context.Context, body []byte) ([]byte, error) {
 	var run uint64
 	n, err := binary.Decode(body, binary.BigEndian, &run)
-	if err != nil || run != l.Run {
+	if err != nil || run != 0 && run != l.Run {
 		return nil, read.ErrBehind
 	}
 	claim := l.Events.Memory.Claim()

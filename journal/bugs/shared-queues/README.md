@@ -30,3 +30,4 @@
 | [binding-makes-keep-alives-late](binding-makes-keep-alives-late.md) | A loop of `access bind` made keep-alives late | fixed |
 | [empty-replicas-swamp-the-voters](empty-replicas-swamp-the-voters.md) | Empty read replicas with watchers swamped the voters | fixed |
 | [partial-replicas-overload-inner-replicas](partial-replicas-overload-inner-replicas.md) | Partial replicas overloaded the small replicas at the top of the tree | fixed |
+| [huge-revision-holds-up-a-lagging-replica](huge-revision-holds-up-a-lagging-replica.md) | A huge revision held up a lagging replica's watchers | fixed |
