@@ -110,7 +110,7 @@ func TestNoLostEntryIsTakenAfterTheReadIndexOfARevertedLeader(t *testing.T) {
 		d := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 		commitPuts(d, 2, 9, 2)
 		s := &session{Follower: New(Options{Store: d.Store, Metrics: prometheus.NewRegistry()})}
-		storetest.Equal(t, "the read index holds", s.Promise(leader.History().DigestedAt(11)), true)
+		storetest.Equal(t, "the read index holds", s.Promise(1, leader.History().DigestedAt(11)), true)
 		var unread []*raftpb.Entry
 		for i, value := range []uint64{tenth, 11, 12} {
 			unread = append(unread, &raftpb.Entry{Index: new(uint64(10 + i)), Term: new(uint64(2)), Data: storetest.Put(value)})

@@ -16,6 +16,8 @@ type milestones struct {
 	mu               sync.Mutex
 	newest           state.Milestone
 	reached, pending []promise
+	// feeder is the upstream, or zero between two feeds.
+	feeder uint64
 }
 
 func (m *milestones) last() state.Milestone {
@@ -24,10 +26,14 @@ func (m *milestones) last() state.Milestone {
 	return m.newest
 }
 
-// promise reports whether a read index with these digests may be waited for.
-func (m *milestones) promise(digests epoch.Digests) bool {
+// promise reports whether a read index with these digests may be waited for. One from the last upstream or a
+// stand-in can still arrive once a feed has begun. That feed owes no such milestone, and would be left for missing it.
+func (m *milestones) promise(from uint64, digests epoch.Digests) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.feeder != 0 && from != m.feeder {
+		return false
+	}
 	index, sum := digests.Last()
 	if index > m.newest.Index {
 		m.pending = appendPromise(m.pending, promise{index, sum})
@@ -58,9 +64,12 @@ func (m *milestones) reach(d state.DeltaHead, take func()) (kept bool) {
 	return kept
 }
 
-// forgive drops what was promised before a new feed.
-func (m *milestones) forgive() {
+// changeFeeder drops what was promised before a new feed. With zero, it only notes that the last feed has ended.
+func (m *milestones) changeFeeder(member uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.pending = nil
+	m.feeder = member
+	if member != 0 {
+		m.pending = nil
+	}
 }

@@ -33,10 +33,11 @@ func appendPromise(all []promise, p promise) []promise {
 	return append(all[max(len(all)-maxPromises, 0):], p)
 }
 
-// Promise reports whether a read index that came with this history holds. If so, no entry that contradicts it is taken from the feed.
-func (f *Follower) Promise(theirs epoch.History) bool {
+// Promise reports whether a read index that came from a member with this history holds.
+// If so, no entry that contradicts it is taken from the feed.
+func (f *Follower) Promise(from uint64, theirs epoch.History) bool {
 	if f.Store.Partial() {
-		return f.milestones.promise(theirs.Digests) && epoch.Compare(f.Store.History(), theirs) != epoch.Forked
+		return f.milestones.promise(from, theirs.Digests) && epoch.Compare(f.Store.History(), theirs) != epoch.Forked
 	}
 	p := &f.promises
 	p.mu.Lock()

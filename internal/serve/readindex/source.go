@@ -119,7 +119,7 @@ func (s *Source) ask(ctx context.Context, to peer.Address, run uint64, header []
 	if err != nil {
 		return 0, raftnode.ErrNotLeader
 	}
-	if !epoch.Confirms(own, theirs, index) || s.Follower != nil && !s.Follower.Promise(theirs) {
+	if !epoch.Confirms(own, theirs, index) || s.Follower != nil && !s.Follower.Promise(to.Member, theirs) {
 		s.forks().Suspect(to)
 		return 0, raftnode.ErrNotLeader
 	}
