@@ -26,8 +26,9 @@ type outsiders struct {
 	// Both must be found again if spans is nil.
 	spans  schema.SpanSet
 	prevKV bool
-	// sweep is where the next request looks for a cohort, so that a long replay holds up no other.
-	sweep int64
+	// sweeping is set if the last request was for another cohort than the hindmost. The next such looks from sweep on.
+	sweeping bool
+	sweep    int64
 	// parties has the watchers that are served apart from the cohorts.
 	parties parties
 	large   largeExcerpts
@@ -140,12 +141,24 @@ func (h *Hub) wantForCohorts(level bool) (want outsideWant) {
 	want.Within, want.PrevKV, want.From = slices.Clone(o.spans), o.prevKV, o.cohorts[0].next
 	limit := h.outsideLimit()
 	if _, begun := o.cohorts.between(0, limit+2); want.From <= limit && (!level || begun > 1 || len(o.pauses) > 0) {
-		want.Through = h.head()
-		if from, ok := o.cohorts.lowest(o.sweep, limit+1); ok {
-			want.From = from
-		}
+		want.From, want.Through = o.chooseCohort(limit), h.head()
 	}
 	return want
+}
+
+// chooseCohort gives every second request to the hindmost, which so gathers the others. With equal shares none would
+// gain on another, and each would fetch all the rest of the history. The others take turns, so a replay holds up none.
+func (o *outsiders) chooseCohort(limit int64) (cursor int64) {
+	hindmost := o.cohorts[0].next
+	other, found := o.cohorts.lowest(max(o.sweep, hindmost+1), limit+1)
+	if !found {
+		other, found = o.cohorts.lowest(hindmost+1, limit+1)
+	}
+	o.sweeping = found && !o.sweeping
+	if o.sweeping {
+		return other
+	}
+	return hindmost
 }
 
 // excerpt makes one request.
@@ -179,7 +192,12 @@ func (h *Hub) fetchOutside(ctx context.Context, ask AskOutside, want outsideWant
 			h.awaitHead(ctx, x.through)
 		}
 		level = !x.more || x.through == want.Through
-		h.await(func() { o.sweep = h.passOutside(&o.cohorts, x) + 2 })
+		h.await(func() {
+			through := h.passOutside(&o.cohorts, x)
+			if o.sweeping {
+				o.sweep = through + 2
+			}
+		})
 	}
 	return level, nil
 }
