@@ -23,10 +23,12 @@ func TestAReadIndexHoldsAtAPartialReplicaOnlyIfItsFeedHasThatMilestone(t *testin
 
 		var early, late milestones
 		taken := false
-		if !early.promise(1, epoch.DigestAt(index, sum)) || early.reach(delta, func() { taken = true }) != c.holds || taken != c.holds {
+		promised := early.promise(1, epoch.DigestAt(index, sum))
+		if !promised || early.reach(delta, func() { taken = true }) != c.holds || taken != c.holds {
 			t.Errorf("%s: a delta that came after the read index was taken: %v", name, taken)
 		}
-		if late.reach(delta, func() {}); late.promise(1, epoch.DigestAt(index, sum)) != c.holds {
+		late.reach(delta, func() {})
+		if late.promise(1, epoch.DigestAt(index, sum)) != c.holds {
 			t.Errorf("%s: a read index that came after the delta should hold: %v", name, c.holds)
 		}
 	}

@@ -48,7 +48,8 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 // hasPartialPlace gives the room to those that came first. A replica's next feed takes its last one's place. It needs mu.
 func (s *Server) hasPartialPlace(id uint64) bool {
 	room := partialRoom(cores.Most(), s.FanOut, s.placesTaken())
-	return len(s.partial) < room || slices.ContainsFunc(s.partial[:room], func(d *downstream) bool { return d.id == id })
+	isOwn := func(d *downstream) bool { return d.id == id }
+	return len(s.partial) < room || slices.ContainsFunc(s.partial[:room], isOwn)
 }
 
 // giveNotice tells a partial replica that has lost its place to find another, and fails if that takes too long.

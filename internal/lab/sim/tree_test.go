@@ -48,9 +48,8 @@ func TestAReadReplicaThatWaitsForAFileBorrowsOnlyWhatIsWatched(t *testing.T) {
 		defer cancel()
 		watch, err := pb.NewWatchClient(empty.conn()).Watch(ctx)
 		o.must(err)
-		o.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-			CreateRequest: &pb.WatchCreateRequest{Key: []byte("file/"), RangeEnd: []byte("file0"), StartRevision: first.revision},
-		}}))
+		create := &pb.WatchCreateRequest{Key: []byte("file/"), RangeEnd: []byte("file0"), StartRevision: first.revision}
+		o.must(watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
 		for heard := 0; heard < writes; {
 			reply, err := watch.Recv()
 			o.must(err)
@@ -63,7 +62,6 @@ func TestAReadReplicaThatWaitsForAFileBorrowsOnlyWhatIsWatched(t *testing.T) {
 	})
 }
 
-// Promises: replica-2.
 func TestAPartialReplicaMakesWayForWholeOnesAndRefusesNoRead(t *testing.T) {
 	playStory(t, 3, func(o operator) {
 		whole, partial := o.machines[o.Voters:o.Voters+2], o.machines[o.Voters+2]

@@ -85,7 +85,8 @@ func TestNoHugeRevisionIsNamedToABorrowerOfRelease6(t *testing.T) {
 		if err != nil {
 			w.t.Fatal(err)
 		}
-		if err := newLender(w.leader.Pin).Lender.Lend(w.t.Context(), &recordedLine{}, asked); !errors.Is(err, errHugeRevision) {
+		err = newLender(w.leader.Pin).Lender.Lend(w.t.Context(), &recordedLine{}, asked)
+		if !errors.Is(err, errHugeRevision) {
 			w.t.Errorf("the answer ended with %v", err)
 		}
 	})
