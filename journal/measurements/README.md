@@ -10,6 +10,7 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [toward-250000](toward-250000.md) | The three fleets at full size, build by build, and what still gives way | current |
 | [fleets-on-separate-machines](fleets-on-separate-machines.md) | The three fleets on five voters in three zones, and on small read replicas | current |
 | [the-tree-on-many-machines](the-tree-on-many-machines.md) | The tree on 100 and 500 machines: a cold start that stalls, a swap and the loss of a zone | current |
+| [the-cold-start-again](the-cold-start-again.md) | The cold start that stalled, before and after its fixes | current |
 | [many-machines](many-machines.md) | The tree and dense hosts on 115 machines: the read curve, crowds, repair and faults | current |
 | [a-thousand-machines](a-thousand-machines.md) | 984 machines and 3,215 replicas under faults, and the read curve again | current |
 | [fleets-under-tls](fleets-under-tls.md) | What TLS and authentication cost each fleet, a cheaper check for keep-alives, and what helps reconnecting clients | current |

@@ -45,7 +45,7 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	return d, reply
 }
 
-// hasPartialPlace gives the room to those that came first. A replica's next feed takes its last one's place. It needs mu.
+// hasPartialPlace gives the room to those that came first. A replica with a place keeps it. It needs mu.
 func (s *Server) hasPartialPlace(id uint64) bool {
 	room := partialRoom(cores.Most(), s.FanOut, s.placesTaken())
 	isOwn := func(d *downstream) bool { return d.id == id }
