@@ -101,7 +101,7 @@ func TestCopiesThatWouldWaitForTheLinkShrinkAsThePoolFills(t *testing.T) {
 	released := make(chan struct{})
 	for admitted := true; admitted; {
 		held := &heldConn{released}
-		admitted = f.links.large.Admit(uplink.Write{Conn: held, Bytes: writeSize}, held)
+		admitted = f.links.large.LaneAt(0).Admit(uplink.Write{Conn: held, Bytes: writeSize}, held)
 	}
 	expect("with a line, and much memory in use", leastCopy)
 	others.Add(-memory.ClientBytes / 4)

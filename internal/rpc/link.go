@@ -17,7 +17,8 @@ type links struct{ large, small *uplink.Link }
 
 // linkState is a stream's standing with the link.
 type linkState struct {
-	via      *uplink.Link // nil if it need not ask
+	via      *uplink.Lane // nil if it need not ask
+	small    bool         // via is for small writes
 	waiting  bool         // for a turn
 	admitted int          // bytes that it may write without asking
 }
@@ -39,14 +40,16 @@ func onAnotherMachine(client, server net.Addr) bool {
 // chooseLink follows each offer. It was large if it had to leave something out, too.
 func (p *pipe) chooseLink(large bool) {
 	c := p.conn
-	_, routed := c.sock.fd.(routedFD)
-	switch {
-	case p.link.waiting || !c.usesLink || !routed:
-	case large:
-		p.link.via = c.server.links.large
-	default:
-		p.link.via = c.server.links.small
+	fd, routed := c.sock.fd.(routedFD)
+	if p.link.waiting || !c.usesLink || !routed || c.phase == closed || p.link.small && !large {
+		return // a small write is not worth asking the kernel again
 	}
+	link := c.server.links.small
+	if large {
+		link = c.server.links.large
+	}
+	roundTrip, _ := fd.path()
+	p.link.via, p.link.small = link.LaneAt(roundTrip), !large
 }
 
 // linkAdmits reports whether the stream may write some of so many bytes now. If not, it gets a turn later.

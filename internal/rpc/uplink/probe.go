@@ -25,7 +25,7 @@ type probe struct {
 	from *waitingWrite
 }
 
-func (l *Link) sendProbes() {
+func (l *Lane) sendProbes() {
 	now := time.Now()
 	for _, w := range l.chooseForProbes(now, min(probesPerLook, mostProbes-len(l.probes))) {
 		w.probeAfter = probeBackOff * now.Sub(w.since)
@@ -37,7 +37,7 @@ func (l *Link) sendProbes() {
 }
 
 // chooseForProbes prefers waiters that have sent none, and the latest, since a slow crowd's have been there for long.
-func (l *Link) chooseForProbes(now time.Time, most int) []*waitingWrite {
+func (l *Lane) chooseForProbes(now time.Time, most int) []*waitingWrite {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var first, again []*waitingWrite
@@ -55,7 +55,7 @@ func (l *Link) chooseForProbes(now time.Time, most int) []*waitingWrite {
 }
 
 // takeAcknowledgedProbes removes and returns them.
-func (l *Link) takeAcknowledgedProbes() (acknowledged []probe) {
+func (l *Lane) takeAcknowledgedProbes() (acknowledged []probe) {
 	l.probes = slices.DeleteFunc(l.probes, func(p probe) bool {
 		done := p.Conn.Acknowledged() > p.Offset
 		if done {
@@ -79,7 +79,7 @@ func overtaken(left []sentWrite, acknowledged []probe) (passed int, quick []*wai
 }
 
 // putFirst moves a waiter to the head of the line, unless it has had its turn. It needs mu.
-func (l *Link) putFirst(w *waitingWrite) {
+func (l *Lane) putFirst(w *waitingWrite) {
 	if place := slices.Index(l.waiting, w); place > 0 {
 		copy(l.waiting[1:], l.waiting[:place])
 		l.waiting[0] = w
@@ -87,6 +87,6 @@ func (l *Link) putFirst(w *waitingWrite) {
 }
 
 // dropSpentProbes forgets those that have no earlier write left to pass. It needs mu.
-func (l *Link) dropSpentProbes() {
+func (l *Lane) dropSpentProbes() {
 	l.probes = slices.DeleteFunc(l.probes, func(p probe) bool { return len(l.sent) == 0 || !l.sent[0].at.Before(p.at) })
 }

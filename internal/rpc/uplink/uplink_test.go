@@ -1,157 +1,11 @@
 package uplink
 
 import (
-	"fmt"
-	"sync"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
-
-// A wire sends what it is given in order, at a rate in bytes a second.
-type wire struct {
-	link       *Link
-	rate       float64
-	writeBytes int
-
-	mu     sync.Mutex
-	freeAt time.Time
-}
-
-func newWire(rate float64) *wire {
-	return &wire{link: ForLargeWrites(), rate: rate, writeBytes: 64 << 10}
-}
-
-// send returns when the bytes will have left.
-func (w *wire) send(bytes int) time.Time {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.freeAt = time.Now().Add(max(time.Until(w.freeAt), 0) + time.Duration(float64(bytes)/w.rate*float64(time.Second)))
-	return w.freeAt
-}
-
-// queue is how long a reply would wait now.
-func (w *wire) queue() time.Duration { return time.Until(w.send(0)) }
-
-// A client has an endless backlog. Like a socket, it takes no more while it has much under way.
-type client struct {
-	wire      *wire
-	roundTrip time.Duration
-	lateBy    time.Duration // its acknowledgements are
-	stuck     bool          // it has no room, so nothing is sent
-	far       *wire         // if not nil, a link of its crowd's own, after the machine's
-	turn      chan struct{}
-
-	mu           sync.Mutex
-	written      int64
-	acknowledged int64
-}
-
-func (c *client) Acknowledged() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.acknowledged
-}
-
-func (c *client) Path() (time.Duration, bool) { return c.roundTrip, c.stuck }
-
-func (c *client) next() Write {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return Write{Conn: c, Offset: c.written, Bytes: c.wire.writeBytes}
-}
-
-func (c *client) TakeTurn() {
-	c.wire.link.Note(c.next())
-	c.write(c.wire.writeBytes)
-	c.turn <- struct{}{}
-}
-
-func (c *client) Probe() (Write, bool) {
-	const packetBytes = 100
-	w := c.next()
-	c.write(packetBytes)
-	return w, true
-}
-
-func (c *client) write(bytes int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.written += int64(bytes)
-	if c.stuck {
-		return
-	}
-	wait := time.Until(c.wire.send(bytes))
-	if c.far != nil {
-		wait = max(wait, time.Until(c.far.send(bytes)))
-	}
-	time.AfterFunc(wait+c.roundTrip+c.lateBy, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.acknowledged += int64(bytes)
-	})
-}
-
-func (c *client) run(until time.Time) {
-	socketBytes := int64(3*c.wire.writeBytes) + int64(c.wire.rate*c.roundTrip.Seconds())
-	for time.Now().Before(until) {
-		switch w := c.next(); {
-		case w.Offset-c.Acknowledged() >= socketBytes && (c.stuck || c.lateBy > time.Second):
-			return
-		case w.Offset-c.Acknowledged() >= socketBytes:
-			time.Sleep(time.Millisecond)
-		case c.wire.link.Admit(w, c):
-			c.write(w.Bytes)
-		default:
-			<-c.turn
-		}
-	}
-}
-
-// A crowd is so many clients of one kind.
-type crowd struct {
-	count             int
-	roundTrip, lateBy time.Duration
-	stuck             bool
-	far               *wire
-}
-
-// play runs the crowds for some seconds.
-// It returns the longest queue, and the share of the wire's rate that the last crowd got in the last second.
-func play(w *wire, seconds int, crowds ...crowd) (longest time.Duration, share float64) {
-	until := time.Now().Add(time.Duration(seconds) * time.Second)
-	var running sync.WaitGroup
-	var last []*client
-	for _, kind := range crowds {
-		last = nil
-		for range kind.count {
-			c := &client{wire: w, roundTrip: kind.roundTrip, lateBy: kind.lateBy, stuck: kind.stuck, far: kind.far}
-			c.turn = make(chan struct{}, 1)
-			last = append(last, c)
-			running.Go(func() { c.run(until) })
-		}
-		synctest.Wait()
-	}
-	delivered := func() (bytes int64) {
-		for _, c := range last {
-			bytes += c.Acknowledged()
-		}
-		return bytes
-	}
-	var before int64
-	for ; time.Now().Before(until); time.Sleep(time.Millisecond) {
-		longest = max(longest, w.queue())
-		if time.Until(until) >= time.Second {
-			before = delivered()
-		}
-	}
-	share = float64(delivered()-before) / w.rate
-	running.Wait()
-	time.Sleep(time.Second) // for the Link's goroutine to end
-	return longest, share
-}
 
 func TestABacklogFillsAnyLinkAndKeepsItsQueueShort(t *testing.T) {
 	for _, link := range []struct {
@@ -237,15 +91,47 @@ func TestACrowdBehindASlowLinkOfItsOwnHoldsUpNoOtherClient(t *testing.T) {
 	}
 }
 
+// Promises: watch-10.
 func TestACrowdBehindASlowLinkOfItsOwnHoldsUpNoDistantClient(t *testing.T) {
-	var fault error
+	const ms = time.Millisecond
+	for _, at := range []struct{ slow, free time.Duration }{
+		{0, 3 * ms}, {0, 5 * ms}, {0, 20 * ms}, {0, 80 * ms}, {20 * ms, 0}, {20 * ms, 20 * ms}, {20 * ms, 40 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			slow, free := crowd{count: 100, roundTrip: at.slow, far: &wire{rate: 25e6}}, crowd{count: 1, roundTrip: at.free}
+			if _, share := play(newWire(100e6), 3, slow, free); share < 0.5 {
+				t.Errorf("%+v: the free client got %.3f of the rate, of which three quarters were left", at, share)
+			}
+		})
+	}
+}
+
+func TestCrowdsAtManyDistancesKeepOneShortQueueAndStarveNobody(t *testing.T) {
+	for _, count := range []int{1, 30} {
+		var crowds []crowd
+		for _, ms := range []time.Duration{0, 5, 10, 20, 40, 80} {
+			crowds = append(crowds, crowd{count: count, roundTrip: ms * time.Millisecond})
+		}
+		for range 2 { // the last is the furthest, and then the nearest
+			synctest.Test(t, func(t *testing.T) {
+				if longest, share := play(newWire(100e6), 3, crowds...); longest > 30*time.Millisecond || share < 0.02 {
+					t.Errorf("the queue reached %v, and %+v got %.3f of the rate", longest, crowds[len(crowds)-1], share)
+				}
+			})
+			slices.Reverse(crowds)
+		}
+	}
+}
+
+func TestWritesThatPassedDuringAPauseDoNotGrowTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slow, distant := crowd{count: 100, far: &wire{rate: 25e6}}, crowd{count: 1, roundTrip: 20 * time.Millisecond}
-		if _, share := play(newWire(100e6), 3, slow, distant); share < 0.25 {
-			fault = fmt.Errorf("the distant client got %.3f of the rate, of which three quarters were free", share)
+		w := newWire(100e6)
+		for burst := range 3 {
+			if longest, _ := play(w, 1, crowd{count: 20}); longest > 2*targetDelay {
+				t.Errorf("in burst %d the queue reached %v", burst, longest)
+			}
 		}
 	})
-	knownbug.Fails(t, fault)
 }
 
 func TestACrowdOfSmallWritesKeepsTheQueueShortHoweverItIsAcknowledged(t *testing.T) {

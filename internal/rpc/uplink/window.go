@@ -16,9 +16,6 @@ const (
 	targetDelay = 5 * time.Millisecond
 	// lookGap is the time between two looks at the connections.
 	lookGap = time.Millisecond
-	// ratePeriod is how long the link's rate is measured at a time. Each period leaves rateMemory of the best before it.
-	ratePeriod = 100 * time.Millisecond
-	rateMemory = 0.99
 	// longestSilence is how long a link of unknown rate may go without an acknowledgement.
 	longestSilence = 250 * time.Millisecond
 )
@@ -33,25 +30,29 @@ type finding struct {
 	// oldest is the age of the first write that is left. roundTrip is on an empty link, for its connection or the last.
 	oldest, roundTrip time.Duration
 	wanted            bool // a write is waiting for room
+	besideNearer      bool // a nearer lane is busy
 }
 
 // allowed is how long a write may take to be acknowledged.
 func (f finding) allowed() time.Duration { return f.roundTrip + f.slack() }
 
-// slack is the part of that which may be spent in a queue. A distant client needs more, for its bursts.
-func (f finding) slack() time.Duration { return targetDelay + f.roundTrip/4 }
+// slack is the part of that which may be spent in a queue. A distant client needs more to fill the link, for its
+// bursts. It gets none while nearer ones use the link too, or it would push them out and lengthen the queue.
+func (f finding) slack() time.Duration {
+	if f.besideNearer {
+		return targetDelay
+	}
+	return targetDelay + f.roundTrip/4
+}
 
 // spare is the share of the slack that the oldest write has not used.
 func (f finding) spare() float64 { return 1 - float64(max(f.oldest-f.roundTrip, 0))/float64(f.slack()) }
 
 // A window decides how many bytes may be under way.
 type window struct {
-	bytes, least int
-	// rate is the best of late, in bytes a second.
-	rate        float64
-	periodBegan time.Time
-	periodBytes int
-	lastPassed  time.Time
+	bytes int
+	share
+	lastPassed time.Time
 	// givenUp is the bytes that were given up on since then. They may yet be in the link's queue.
 	givenUp int
 }
@@ -64,7 +65,6 @@ func (w *window) size() int {
 
 // learn reports whether the writes that are left should be given up on.
 func (w *window) learn(f finding) (giveUp bool) {
-	w.measureRate(f)
 	if f.passed > 0 {
 		w.lastPassed, w.givenUp = f.at, 0
 	}
@@ -82,14 +82,6 @@ func (w *window) learn(f finding) (giveUp bool) {
 		w.bytes = size + int(float64(min(f.passed, size))*f.spare())
 	}
 	return false
-}
-
-func (w *window) measureRate(f finding) {
-	w.periodBytes += f.passed
-	if period := f.at.Sub(w.periodBegan); period >= ratePeriod {
-		w.rate = max(rateMemory*w.rate, float64(w.periodBytes)/period.Seconds())
-		w.periodBegan, w.periodBytes = f.at, 0
-	}
 }
 
 // longestGap is the most that a full link takes from one acknowledgement to the next.

@@ -70,6 +70,40 @@ The last column is from a first form, which probed half as often. Probing more o
 Repeated probes were using up each look's share, so waiters that have sent none now go first. That took those two rows to 12 and 80 ms, and the read p99 on the full link was 20.
 On an overloaded machine, where the puts themselves took up to 280 ms, that form's p99 was 93 to 577 ms.
 
+## A window for each distance
+
+A probe from 20 ms away never passes a write that waits for 5 ms. So a slow rack [still held up a distant watcher](../../bugs/shared-queues/slow-rack-holds-up-a-distant-watcher.md).
+
+| Option | Outcome |
+|---|---|
+| Judge a probe net of its round trip | Not built. Each wins one write, which is 3 MB/s at 20 ms. Jitter is as large as the difference that it must see |
+| Let the one window allow the round trip of whoever has passed | Not built. One false pass would put that round trip's queue on a full link |
+| A private allowance for a connection that meets no queue | Not built. A distant crowd would all see the same empty queue, and then fill it together |
+| **A window for each distance, called a lane** | Chosen. It is a fixed rule, and needs no new measurement |
+
+A lane is narrower than the queue that it may keep: the first ends at 3.75 ms. So within one, probes work as before. The first form had lanes that knew little of each other, and lost what the window is for. Each step mended a part.
+The model's median queue in ms, on a full link of its own, with the share that a lone distant client gets beside a slow rack:
+
+| | A near crowd and one 80 ms away | Six distances | The same on 10 MB/s | Share at 20 ms, of 0.75 |
+|---|---|---|---|---|
+| One window | 5.3 | 5.9 | 11 | 0.002 |
+| Lanes that divide the measured rate | 23 | 22 | 84 | 0.75 |
+| And the least window | 24 | 24 | 42 | 0.75 |
+| And no slack for bursts while a nearer lane is busy | 4.9 | 6.4 | 38 | 0.75 |
+
+The rule that one connection alone never waits now counts all lanes.
+
+On real processes, with the replica's own link full at 400 Mbit/s. Three runs each in turns, on two cores of a busy machine:
+
+| Watchers with a backlog | Read median, ms: before; with lanes | Read p99, ms | The distant ones' MB/s |
+|---|---|---|---|
+| 100 near | 6.0 to 7.1; 5.9 to 7.0 | 14 to 22; 14 to 23 | |
+| 100 near, and 100 at 20 ms | 9.0 to 12; 7.9 to 10 | 33 to 58; 32 to 92 | 20 to 21; 20 to 22 |
+| 100 near, and 100 at 80 ms | 9.2 to 14; 7.0 to 7.7 | 35 to 121; 19 to 41 | 15 to 20; 11 to 14 |
+| One near, and 100 at 80 ms | 44 to 52; 6.3 to 7.9 | 76 to 115; 57 to 82 | 37 to 44; 27 to 42 |
+
+The code did not get simpler: it has about a hundred lines more. No design without probes was found that also holds the first burst of a crowd.
+
 ## Wrong guesses
 
 - The first rule for shrinking went by the bytes still under way. Those fall with the window, while the old queue is still being measured, so it shrank again and again.
@@ -83,4 +117,5 @@ On an overloaded machine, where the puts themselves took up to 280 ms, that form
   The window governs only what a replica sends. Pacing a donor and a lender by the receiver's queue is the next step.
 - A crowd of small writes can keep 55 ms of queue. That was tested only in the model.
 - Large lists do not ask the window. It would take one call in `rpc`, and a check of the lists' own time limits.
+- Each busy lane can have one write of 64 KiB in the queue, which counts on a link under about 200 Mbit/s.
 - A proxy that ends TCP hides any link beyond it.
