@@ -53,7 +53,7 @@ type finding struct {
 }
 
 func (c watchedRanges) check(r backend.Reader) finding {
-	rights, err := auth.PermissionsOf(r, c.Rights.Permissions().Lasting)
+	rights, err := auth.PermissionsOf(r, c.Rights.Lasting())
 	for i := 0; err == nil && i < len(c.Ranges); i++ {
 		err = rights.MayRead(c.Ranges[i].Key, c.Ranges[i].End)
 	}
@@ -81,7 +81,7 @@ func (s *Stream) doubted() bool {
 }
 
 // decide acts on a check of a whole stream in the state at index, which is no older than the hub's checkpoint.
-func (h *Hub) decide(s *Stream, index uint64, rights auth.Permissions, denial error) {
+func (h *Hub) decide(s *Stream, index uint64, rights auth.Summary, denial error) {
 	switch {
 	case denial == nil:
 		if h.dependents.set(s, rights); s.doubted() {
@@ -118,7 +118,7 @@ func (h *Hub) settleDoubts() {
 func (h *Hub) claims() (claims []watchedRanges) {
 	ranges := 0
 	for s := range h.doubted {
-		c := watchedRanges{Rights: s.rights.Summary(), stream: s, creates: s.creates}
+		c := watchedRanges{Rights: s.rights, stream: s, creates: s.creates}
 		for _, w := range s.watchers {
 			c.Ranges = append(c.Ranges, w.keyRange())
 		}
@@ -143,7 +143,7 @@ func (h *Hub) accept(claims []watchedRanges, r ruling) {
 	}
 	for i, f := range r.Findings {
 		if c := claims[i]; c.stream.doubted() && c.stream.creates == c.creates {
-			h.decide(c.stream, r.At.Index, f.Rights.Permissions(), status.Error(f.Code, f.Reason))
+			h.decide(c.stream, r.At.Index, f.Rights, status.Error(f.Code, f.Reason))
 		}
 	}
 }

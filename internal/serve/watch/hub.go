@@ -365,7 +365,7 @@ func (h *Hub) dismiss(s *Stream) {
 	}
 	delete(h.streams, s)
 	delete(h.doubted, s)
-	h.dependents.set(s, auth.Permissions{})
+	h.dependents.set(s, auth.Summary{})
 	h.listening.Store(len(h.streams) > 0)
 	h.metrics.streams.Set(float64(len(h.streams)))
 }

@@ -20,8 +20,8 @@ import (
 type dependents map[auth.Subject]map[*Stream]struct{}
 
 // set gives a stream its permissions.
-func (d dependents) set(s *Stream, rights auth.Permissions) {
-	if s.rights == rights {
+func (d dependents) set(s *Stream, rights auth.Summary) {
+	if s.rights.Equal(rights) {
 		return
 	}
 	for source := range s.rights.Sources {
@@ -39,7 +39,7 @@ func (d dependents) set(s *Stream, rights auth.Permissions) {
 }
 
 // lists reports whether a change to any source of these permissions would find the stream.
-func (d dependents) lists(s *Stream, rights auth.Permissions) bool {
+func (d dependents) lists(s *Stream, rights auth.Summary) bool {
 	for source := range rights.Sources {
 		if _, listed := d[source][s]; !listed {
 			return false
@@ -75,14 +75,15 @@ func (s *Stream) judge(ctx context.Context, create *pb.WatchCreateRequest) permi
 func (s *Stream) authorize(judged permit, w *watcher) (sure bool, _ error) {
 	view := s.hub.opts.Pin()
 	defer view.Release()
-	rights, err := auth.PermissionsOf(view, judged.credential)
+	found, err := auth.PermissionsOf(view, judged.credential)
 	if err == nil {
-		err = w.permitted(rights)
+		err = w.permitted(found)
 	}
+	rights := found.Summary()
 	s.grantedBy = max(s.grantedBy, judged.index)
 	index := view.Mark().Index
 	if index < s.hub.checked.Index || err != nil && index < s.grantedBy {
-		rights = auth.Permissions{Lasting: judged.credential}
+		rights = auth.SummaryOf(judged.credential)
 	} else if sure = true; err != nil {
 		return false, err
 	}
@@ -121,7 +122,7 @@ func (s *Stream) refuse(w *watcher, response *pb.WatchResponse, why error) {
 		s.reply(end)
 		return
 	}
-	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && s.rights != (auth.Permissions{}) && s.out.sink.LogsInAgain() {
+	if errors.Is(why, rpctypes.ErrGRPCInvalidAuthToken) && !s.rights.Equal(auth.Summary{}) && s.out.sink.LogsInAgain() {
 		// The token has expired since the stream opened. The client logs in again for a new stream, and repeats the create there.
 		s.move()
 		return
@@ -201,12 +202,12 @@ func (s *Stream) check(r backend.Reader) {
 	if len(s.watchers) == 0 {
 		return
 	}
-	rights, err := auth.PermissionsOf(r, s.rights.Lasting)
+	rights, err := auth.PermissionsOf(r, s.rights.Lasting())
 	for _, w := range s.watchers {
 		if err != nil {
 			break
 		}
 		err = w.permitted(rights)
 	}
-	s.hub.decide(s, r.Mark().Index, rights, err)
+	s.hub.decide(s, r.Mark().Index, rights.Summary(), err)
 }

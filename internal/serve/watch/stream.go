@@ -51,10 +51,10 @@ type Stream struct {
 	watchers  map[int64]*watcher
 	stalled   map[*watcher]struct{} // behind, and waiting for room or for a check of permissions
 	portion   portion
-	fed, slow bool             // the pacer may wait for it; and has done so in vain
-	replies   *messages        // being gathered for one write, or nil
-	rights    auth.Permissions // as last checked; zero until a create has shown a valid credential
-	grantedBy uint64           // a log index whose state allowed the newest watcher
+	fed, slow bool         // the pacer may wait for it; and has done so in vain
+	replies   *messages    // being gathered for one write, or nil
+	rights    auth.Summary // as last checked; zero until a create has shown a valid credential
+	grantedBy uint64       // a log index whose state allowed the newest watcher
 	creates   int
 	idleRound int // the last in which it was sent progress with an event
 	nextID    int64

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/swapline/swapline/internal/storage/backend"
@@ -16,8 +17,7 @@ type Subject struct {
 	Prefix, Policy bool
 }
 
-// Permissions are what one caller may do in one state, for checks that are repeated
-// for as long as a stream is open.
+// Permissions are what one caller may do in one state. A stream repeats its checks from their [Summary].
 type Permissions struct {
 	// Lasting stands for the same caller in later states. It does not expire
 	// with a token, but ends when a change to the user would have ended the token.
@@ -55,42 +55,51 @@ func (r Permissions) MayRead(key, end []byte) error { return r.caller.MayRead(ke
 // Holder returns whose permissions they are. The name is empty while authentication is off.
 func (r Permissions) Holder() (name string, root bool) { return r.caller.name, r.caller.root }
 
-// Sources yields the user and the roles that the permissions come from. The caller
-// cannot lose the right to read until [Apply] names one of these, or everybody.
-func (r Permissions) Sources(yield func(Subject) bool) {
-	if r.caller == nil || r.caller.name == "" || !yield(Subject{Name: r.caller.name}) {
-		return
-	}
-	if other := r.Lasting.otherName(); other != "" && !yield(Subject{Name: other}) {
-		return
-	}
-	for _, role := range r.caller.roles {
-		if !yield(Subject{Name: role, Role: true}) {
-			return
-		}
-	}
-}
-
-// A Summary is the part of [Permissions] that passes between replicas: whose they are, and not what they allow.
+// A Summary says whose [Permissions] are and where they come from, but not what they allow, which can be large.
+// Streams keep it, and it passes between replicas.
 type Summary struct {
 	Token, CommonName, Seal string
 	User                    string
 	Roles                   []string
+	server                  bool
+}
+
+// SummaryOf is for a credential that has not been looked up. It has no sources.
+func SummaryOf(c Credential) Summary {
+	return Summary{Token: c.Token, CommonName: c.CommonName, Seal: c.seal, server: c.server}
 }
 
 // Summary describes r.
 func (r Permissions) Summary() Summary {
-	s := Summary{Token: r.Lasting.Token, CommonName: r.Lasting.CommonName, Seal: r.Lasting.seal}
+	s := SummaryOf(r.Lasting)
 	if r.caller != nil {
 		s.User, s.Roles = r.caller.name, r.caller.roles
 	}
 	return s
 }
 
-// Permissions returns permissions with the same lasting credential and sources, which allow nothing.
-func (s Summary) Permissions() Permissions {
-	return Permissions{
-		Lasting: Credential{Token: s.Token, CommonName: s.CommonName, seal: s.Seal},
-		caller:  &Principal{name: s.User, roles: s.Roles},
+// Lasting returns [Permissions.Lasting].
+func (s Summary) Lasting() Credential {
+	return Credential{Token: s.Token, CommonName: s.CommonName, seal: s.Seal, server: s.server}
+}
+
+// Equal reports whether two summaries say the same.
+func (s Summary) Equal(other Summary) bool {
+	return s.Lasting() == other.Lasting() && s.User == other.User && slices.Equal(s.Roles, other.Roles)
+}
+
+// Sources yields the user and the roles that the permissions come from. The caller
+// cannot lose the right to read until [Apply] names one of these, or everybody.
+func (s Summary) Sources(yield func(Subject) bool) {
+	if s.User == "" || !yield(Subject{Name: s.User}) {
+		return
+	}
+	if other := s.Lasting().otherName(); other != "" && !yield(Subject{Name: other}) {
+		return
+	}
+	for _, role := range s.Roles {
+		if !yield(Subject{Name: role, Role: true}) {
+			return
+		}
 	}
 }

@@ -43,3 +43,4 @@
 | [one-large-event-shuts-out-its-watchers](one-large-event-shuts-out-its-watchers.md) | One large event filled the budget, and its watchers' leases ended | fixed |
 | [events-waiting-for-the-link-refuse-writes](events-waiting-for-the-link-refuse-writes.md) | Events that waited for the link used up the budget, and others' writes were refused | fixed |
 | [link-window-doubles-without-end](link-window-doubles-without-end.md) | After a pause of the link, its window doubled without end, and leases were lost | fixed |
+| [streams-keep-their-callers-ranges](streams-keep-their-callers-ranges.md) | Watch streams kept their callers' ranges outside the budget | fixed |
