@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
@@ -41,6 +40,7 @@ func scanPastACompaction(t *testing.T, stop time.Duration) error {
 }
 
 func TestAScanOfOverHalfAnHourOutlastsACompaction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { storetest.Must(t, scanPastACompaction(t, time.Minute)) })
-	synctest.Test(t, func(t *testing.T) { knownbug.Fails(t, scanPastACompaction(t, 32*time.Minute)) })
+	for _, stop := range []time.Duration{time.Minute, 32 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) { storetest.Must(t, scanPastACompaction(t, stop)) })
+	}
 }

@@ -131,6 +131,7 @@ type Handle struct {
 	err         error                      // why the handle stopped
 
 	temporaries atomic.Uint64
+	lastRetired atomic.Uint64 // the number of that file
 	closed      atomic.Bool
 	abandoned   atomic.Bool     // Close gave up waiting: the directory may be another's by now
 	life        context.Context // ends at Close

@@ -46,6 +46,7 @@ type base struct {
 	checkpoints atomic.Int32
 	transfers   atomic.Int32              // those of the checkpoints that another replica is taking
 	lastCopied  atomic.Pointer[time.Time] // by a Checkpoint
+	lastKept    atomic.Pointer[time.Time] // see pin.renew
 }
 
 func (b *base) isDraft() bool { return b.drafts > 0 }
@@ -91,12 +92,19 @@ func (b *base) expire() {
 	b.end()
 }
 
-// expireIfIdle expires b, or waits on if a Checkpoint has read it within limit.
+// expireIfIdle expires b, or waits on if a Checkpoint has read it within limit, or a long read has kept it.
 func (b *base) expireIfIdle(limit time.Duration) {
 	b.file.mu.Lock()
 	defer b.file.mu.Unlock()
-	if copied := b.lastCopied.Load(); copied != nil && b.checkpoints.Load() > 0 && time.Since(*copied) < limit {
-		b.timeout.Reset(limit - time.Since(*copied))
+	idle := limit
+	if copied := b.lastCopied.Load(); copied != nil && b.checkpoints.Load() > 0 {
+		idle = time.Since(*copied)
+	}
+	if kept := b.lastKept.Load(); kept != nil {
+		idle = min(idle, time.Since(*kept))
+	}
+	if idle < limit {
+		b.timeout.Reset(limit - idle)
 		return
 	}
 	b.expire()

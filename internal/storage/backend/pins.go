@@ -88,6 +88,7 @@ func (p *Pins) tend() {
 	maps.DeleteFunc(p.held, func(_ uint64, held *pin) bool {
 		if held.useful() {
 			held.shedOverlays()
+			held.renew()
 			return false
 		}
 		held.view.Release()
@@ -107,6 +108,19 @@ func (p *pin) useful() bool {
 	default:
 		limit := cmp.Or(p.linger, p.idle)
 		return limit == 0 || time.Since(p.used) < limit
+	}
+}
+
+// renew puts off the view's limit in time. In the live file a read is limited only by the room that it holds back.
+// It may keep the file that was replaced last for as long as it goes on, but no earlier one, or such files could pile up.
+func (p *pin) renew() {
+	switch g, b := p.view.generation, p.view.base; {
+	case !g.ended():
+		b.lastKept.Store(new(time.Now()))
+	case g.handle.lastRetired.Load() == b.file.number:
+		if kept := b.lastKept.Load(); kept == nil || kept.Before(p.used) {
+			b.lastKept.Store(new(p.used))
+		}
 	}
 }
 
