@@ -12,7 +12,9 @@ const (
 	anchorBytes = 12
 	// A run under leastRun bytes takes about as much to name as to repeat.
 	leastRun = 6
-	word     = 8
+	// leastLasting is the shortest that is worth finding again in later values.
+	leastLasting = 2 * anchorBytes
+	word         = 8
 )
 
 // Common appends to room the runs that value has in common with an earlier one.
@@ -109,7 +111,7 @@ func lastRun(earlier, value []byte) Run {
 // Lasting cuts runs down to the bytes that later versions of value will probably have too. Those next to a change
 // are often the slower digits of a time or a count, or have stayed by chance.
 func (runs Runs) Lasting(value []byte) Runs {
-	const margin, least = 8, 2 * anchorBytes
+	const margin = 8
 	for i := range runs {
 		r := &runs[i]
 		if r.To+r.Length < len(value) {
@@ -119,7 +121,7 @@ func (runs Runs) Lasting(value []byte) Runs {
 			*r = Run{From: r.From + margin, To: r.To + margin, Length: r.Length - margin}
 		}
 	}
-	return slices.DeleteFunc(runs, func(r Run) bool { return r.Length < least })
+	return slices.DeleteFunc(runs, func(r Run) bool { return r.Length < leastLasting })
 }
 
 // LeastBytes is the shortest value that is worth a difference.

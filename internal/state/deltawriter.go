@@ -51,7 +51,8 @@ func (w *changeWriter) layOut(old, v *version) (layout, error) {
 		return layout{}, err
 	}
 	place := partialBases + v.at.sub
-	l, ok := p.asDifference(&Draft{key: v.key, value: v.value, basePlace: place})
+	// The whole file bounds the history already, and may have stored this change under either rule.
+	l, ok := p.asDifference(&Draft{key: v.key, value: v.value, basePlace: place, may: shareAll})
 	if ok {
 		v.value = bytes.Clone(v.value) // which its record does not hold
 	}

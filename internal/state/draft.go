@@ -129,15 +129,15 @@ func (d *Draft) guess(view *backend.View, p *backend.Preview, rules schema.Rules
 		err = old.decodeIndexEntry(d.key, entry)
 	}
 	d.may = shareLater
-	if rules.Differences && old.recentAt(view.Mark().Revision) {
-		d.may = shareNow
+	if old.recentAt(view.Mark().Revision) {
+		d.may = sharingUnder(rules)
 	}
 	return old, err == nil && (!d.sent.present() || d.sent.isFrom(&old))
 }
 
 // needs reports whether completing the draft will read old's value.
 func (d *Draft) needs(old *version) bool {
-	return d.sent.present() || d.may == shareNow && old.comparable()
+	return d.sent.present() || d.may.now() && old.comparable()
 }
 
 // completeUnlessPromising makes the layout if that does not depend on the old version, and otherwise reports true.
@@ -217,7 +217,7 @@ func (u *update) sharingOf(d *Draft, old *version) sharing {
 	case d.basePlace == 0, !old.recentAt(u.base):
 		return shareLater
 	}
-	return shareNow
+	return sharingUnder(u.rules)
 }
 
 // layOut returns how to store the version that a put makes.

@@ -12,6 +12,8 @@ package state
 //     No answer, hash, limit or command depends on it.
 //  4. A record's length shows how much two values have in common. So no value is compared with another if the writer
 //     of either could not read the key.
+//  5. A record holds a share of its value itself, so that a file's size bounds the work on it: see
+//     [difference.MostRatio]. That is since cluster version 7.
 
 import (
 	"slices"

@@ -38,8 +38,23 @@ const (
 	shareLater sharing = iota
 	// shareNever is for a writer who may not read the key, or who is not known.
 	shareNever
-	shareNow
+	// shareAll leaves all that it can to a base, and shareMost keeps to rule 5 of form.go.
+	shareAll
+	shareMost
 )
+
+// sharingUnder returns how a put shares if nothing speaks against it.
+func sharingUnder(rules schema.Rules) sharing {
+	switch {
+	case rules.BoundedDifferences:
+		return shareMost
+	case rules.Differences:
+		return shareAll
+	}
+	return shareLater
+}
+
+func (s sharing) now() bool { return s == shareAll || s == shareMost }
 
 // comparedEvery is how often a key is tried again whose values have had little in common.
 const comparedEvery = 8
@@ -118,7 +133,7 @@ func (p *predecessor) layOut(k keyspace, d *Draft) (layout, error) {
 	switch {
 	case d.may == shareNever, p.form == recordApart && p.number%comparedEvery != 0:
 		whole = recordApart
-	case d.may == shareNow && p.comparable():
+	case d.may.now() && p.comparable():
 		if err := p.fetch(k); err != nil {
 			return layout{}, err
 		}
@@ -147,7 +162,8 @@ func (p *predecessor) undoFrom(value []byte) *undo {
 func (p *predecessor) asDifference(d *Draft) (_ layout, ok bool) {
 	value := d.value
 	if p.form == recordDifference {
-		if runs, ok := difference.Within(p.runs[:0], p.baseBytes, value); ok && 2*runs.Bytes() >= len(value) {
+		runs, ok := difference.Within(p.runs[:0], p.baseBytes, value)
+		if ok && 2*runs.Bytes() >= len(value) && (d.may != shareMost || runs.Bounded(len(value))) {
 			at, _ := p.base()
 			return layout{form: recordDifference, room: p.encode(d, at, runs), keepsBase: true}, true
 		}
@@ -172,6 +188,9 @@ func (p *predecessor) lasting(earlier, value []byte) difference.Runs {
 }
 
 func (p *predecessor) withNewBase(d *Draft, runs difference.Runs) layout {
+	if d.may == shareMost {
+		runs = runs.Bound(len(d.value))
+	}
 	base := version{form: recordBase, value: runs.Gather(d.value)}
 	_, record := base.encode(nil)
 	return layout{form: recordDifference, room: p.encode(d, locator{sub: d.basePlace}, runs), newBase: record}

@@ -225,7 +225,7 @@ func (c Command) AsRewrite(r backend.Reader) Command {
 	if 2*p.runs.Bytes() < len(value) {
 		return nil
 	}
-	p.scratch = p.runs.Append(p.scratch[:0], value)
+	p.scratch = p.runs.Bound(len(value)).Append(p.scratch[:0], value)
 	shorter.sent.checksum, shorter.sent.encoded = crc32.Checksum(value, castagnoli), p.scratch
 
 	const numbers = 4*binary.MaxVarintLen64 + crc32.Size

@@ -128,7 +128,7 @@ func TestAnErasedValueLeavesTheLogThoughLaterWritesAreRewrites(t *testing.T) {
 			storetest.Equal(t, "first index, before the usual amount is written", d.FirstIndex(), 2)
 			// The log's next files are made in the background.
 			waittest.Until(t, "the value to leave the log", func() bool {
-				if d.LogSize() < retained/32 {
+				if d.LogSize() < retained/4 { // so that its own size never trims it
 					write()
 				}
 				return !logHolds(t, d, erasedValue)

@@ -71,6 +71,11 @@ type Rules struct {
 	Differences bool
 	// Replacements: a member has a zone, and can be the heir of another.
 	Replacements bool
+
+	// From version 7.
+
+	// BoundedDifferences: a difference from a base holds a share of its value, however little has changed.
+	BoundedDifferences bool
 }
 
 // RulesOf returns the rules by which the entry after r's last applies.
@@ -107,5 +112,7 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		FreeDeletedKeys: version >= compat.Sixth,
 		Differences:     version >= compat.Sixth,
 		Replacements:    version >= compat.Sixth,
+
+		BoundedDifferences: version >= compat.Seventh,
 	}, nil
 }

@@ -22,3 +22,5 @@
 | [partial-replica-outgrows-the-quota](partial-replica-outgrows-the-quota.md) | A partial replica's file ignored the quota, and filled its disk | fixed |
 | [old-digests-raise-the-space-alarm](old-digests-raise-the-space-alarm.md) | Digests of compacted history raised the space alarm | fixed |
 | [reply-table-raises-the-space-alarm-for-good](reply-table-raises-the-space-alarm-for-good.md) | The table of replies raised the space alarm, and it stayed on an empty store | fixed |
+| [a-stored-byte-stands-for-thousands](a-stored-byte-stands-for-thousands.md) | A stored byte could stand for a thousand | fixed |
+| [a-long-list-loses-its-state](a-long-list-loses-its-state.md) | A list of over half an hour failed after a compaction | fixed |

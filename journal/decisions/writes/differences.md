@@ -103,6 +103,36 @@ Torture, the simulator and the crash points now write values that resemble each 
 
 Of 100 further seeds, 96 passed and none gave a wrong answer. Three waited for an operator after `accept`, and the two of those that were tried fail without this change too. One took a write 11 ms late, and passed nine more runs.
 
+## A bound on the ratio
+
+Limits go by stored bytes, and [much work by whole values](../../bugs/counting-space/a-stored-byte-stands-for-thousands.md). A value of over 64 KiB is never a difference, so the worst case is just under that.
+
+| Option | Outcome |
+|---|---|
+| The quota counts history at its whole size | Not built. The manual's formula goes by the file's growth, so a quota that was sized by it would lose its retention. It also needs a count that survives starts and swaps |
+| Hash a difference without expanding it, by combining checksums of its runs | Not built. It needs another hash for each cluster version, and helps only audits and restores |
+| The log weighs rewrites whole | Not built. It needs a new form of its summaries, and helps only replays |
+| Every 32nd version is stored whole | Not built. A value that changes more at just that version escapes it |
+| **A difference holds a 32nd of its value itself** (`difference/ratio.go`) | Chosen. One rule bounds every use, with no new format, hash or count |
+
+The rule cuts the end off the base, or off a rewrite's runs. A heartbeat of 575 B already holds more than its share, and is unchanged. Records must be equal on all replicas, so the file follows the rule only from cluster version 7.
+A partial replica does not follow it: its history is part of a bounded one, and it must be no larger than an upstream of either kind.
+
+Three voters and a partial replica on two cores, after 48,000 rewrites of eight values of 60 KB, which is 2.9 GB. One run each:
+
+| | Before | With the rule | Seconds for each 100 MiB of file: before; now |
+|---|---|---|---|
+| File in use; log; backup, MiB | 4; 2.6; 6 | 90; 87; 91 | |
+| A voter that was away catches up | 4.8 s | 1.1 s | |
+| Hashing the history, as an audit does | 0.7 s | 0.7 s | 17; 0.8 |
+| A restore | 0.7 s | 0.9 s | 17; 1.0 |
+| An export, of 2.8 GB | 7.9 s | 7.4 s | 200; 8 |
+| A watcher from the first revision | 4.7 s | 5.1 s | 120; 6 |
+| A new partial replica, whose file has 4 MiB | 6.7 s | 5.4 s | 170; 6 |
+
+So the same history is no cheaper to read. What changes is how much of it a quota or a log can hold. Memory was never at fault: no replica passed 302 MiB, nor an export 118.
+An export can still be 32 times its backup. A ratio of 16 would halve that, but would begin to cost ordinary objects of 1 KB.
+
 ## Packing records was not built
 
 Whole values and bases are about 250 of the 410 B of records in the 10 GB file (an estimate). No dictionary may hold clients' values, so each would be packed alone:
