@@ -112,7 +112,7 @@ func (p *pin) useful() bool {
 }
 
 // renew puts off the view's limit in time. In the live file a read is limited only by the room that it holds back.
-// It may keep the file that was replaced last for as long as it goes on, but no earlier one, or such files could pile up.
+// While it goes on it may keep the file that was replaced last, but no earlier one, or such files could pile up.
 func (p *pin) renew() {
 	switch g, b := p.view.generation, p.view.base; {
 	case !g.ended():
