@@ -1,22 +1,20 @@
 package server
 
 // Each collection marks every idle connection, takes every free processor and stops the world twice. Go would start
-// one whenever the heap has doubled, which for a busy replica is every second or few. So such a replica lets more
-// garbage gather: a fixed amount if its heap is small, and more if its heap is dear to mark and it has memory to spare.
+// one whenever the heap has doubled, which for a busy replica is every second or few. So two rules let more garbage
+// gather. A small heap that is busy may grow to a fixed size, and each open TLS connection adds a fixed amount.
 //
-// Go also starts a collection at the last moment that it thinks will do. If a burst then uses up the room, every
-// goroutine that allocates must help with marking, or wait for its end. So a dear heap is collected well before that.
+// No request earns room, so a flood of large replies takes no more than twice what the budget lets them hold.
+// journal/decisions/load/fixed-rules-for-the-heap.md has what other rules gained and cost.
 
 import (
 	"context"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
-	"github.com/swapline/swapline/internal/cores"
 	"github.com/swapline/swapline/internal/memory"
 )
 
@@ -28,20 +26,15 @@ const (
 	// It also has the free pages between large replies given back, so it is kept tight.
 	leastLimit = 304 << 20
 
-	// A heap is dear if over cheapMarking bytes of it can hold pointers. For the sake of dearGap, it may
-	// grow by sparePerMarked for each further such byte, and by at most spareHeap, as [memory.Spare] allows.
-	cheapMarking   = 48 << 20
-	sparePerMarked = 10
-	spareHeap      = 2 << 30
-	// It also has two reserves, each reserveShare of its full size if that much is spare. One lets a collection
-	// be put off, and the other is for what is allocated during it.
-	reserveShare = 0.2
-	// With those and what is live, it comes to about advisedShare times the memory that is spare.
-	advisedShare = 1.5
+	// roomPerConnection is most of the garbage of one TLS handshake. A fleet that connects again
+	// would otherwise start collection after collection, just when no processor is free for them.
+	roomPerConnection = 64 << 10
+	// mostConnectionRoom bounds that for all connections together, and [memory.Spare] bounds it further.
+	mostConnectionRoom = 1 << 30
 
-	// In a swap, any other heap keeps the runtime within swapGrowth times the memory that it held before. It would
-	// otherwise take the swap's garbage for a heavy load. But it may always grow to leastGrowth times what is
-	// live, beside runtimeOverhead, or it would be collected without a pause.
+	// In a swap, the runtime keeps within swapGrowth times the memory that it held before. It would otherwise
+	// take the swap's garbage for a heavy load. But the heap may always grow to leastGrowth times what is live,
+	// beside runtimeOverhead and the connections' room, or it would be collected without a pause.
 	swapGrowth      = 1.1
 	leastGrowth     = 1.5
 	runtimeOverhead = 32 << 20
@@ -53,20 +46,20 @@ const (
 )
 
 // paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
-func paceCollector(ctx context.Context, voterAway, clientsHoldMuch func() bool) {
+func paceCollector(ctx context.Context, tlsConnections func() int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	p := &pacer{last: time.Now(), givenLimit: memory.Limit(), voterAway: voterAway}
+	p := &pacer{last: time.Now(), givenLimit: memory.Limit()}
 	defer p.set(heapPlan{})
-	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(spareHeap))
+	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(mostConnectionRoom))
 	advised := !hugePagesOnRequest()
 	for p.awaitCollection(ctx) {
 		heap := p.measure()
-		heap.marked = p.lasting(heap.marked, clientsHoldMuch())
+		heap.connections = tlsConnections()
 		plan := heap.plan(small, spare)
-		if plan.reserve > 0 && !advised {
-			p.prepareRoom(int64(advisedShare * spare))
+		if plan.forConnections > smallHeap && !advised {
+			p.prepareRoom(int64(2 * spare)) // the connections' room, and about as much for the rest of such a heap
 			advised = true
 		}
 		if memory.Swapping() {
@@ -76,8 +69,8 @@ func paceCollector(ctx context.Context, voterAway, clientsHoldMuch func() bool) 
 	}
 }
 
-// prepareRoom asks for huge pages before a heap that has become dear first fills its room. Merging them afterwards
-// takes a minute. Until then requests cost more, and a replica that is killed takes 0.3 s longer to close its sockets.
+// prepareRoom asks for huge pages before a fleet's heap first fills its room. Merging them afterwards takes
+// a minute. Until then requests cost more, and a replica that is killed takes 0.3 s longer to close its sockets.
 func (p *pacer) prepareRoom(bytes int64) {
 	p.set(heapPlan{}) // the last plan's soft limit would count the room as used
 	adviseGrowth(bytes)
@@ -93,133 +86,50 @@ func nextCollection() <-chan struct{} {
 }
 
 type pacer struct {
-	voterAway  func() bool
 	givenLimit int64
 	plan       heapPlan // that is in force
 	last       time.Time
 	allocated  uint64  // by then
 	rate       float64 // of allocation, in bytes a second
-	marked     float64 // what lasting last returned
-	// dearBeforeSwap is not set for a replica that swaps as it starts. What that has held says nothing of its needs.
-	dearBeforeSwap bool
 }
 
-// A heapSize describes the heap after a collection, in bytes.
+// A heapSize describes the heap after a collection.
 type heapSize struct {
-	live   float64
-	marked float64 // the part that can hold pointers
-	rate   float64 // what is added each second
+	live        float64 // bytes
+	rate        float64 // the bytes that are added each second
+	connections int64   // with TLS
 }
 
 // A heapPlan says how far the heap may grow before the next collection, in bytes. The zero value is Go's own.
 type heapPlan struct {
 	live, room float64
-	// reserve is zero unless the heap is dear. The pacer then starts the collection itself.
-	reserve float64
+	// forConnections is the part of the room that they have added.
+	forConnections float64
 	// heldBeforeSwap is the runtime's memory when the swap began, or zero if there is none.
 	heldBeforeSwap float64
 }
 
-// plan takes the size that any heap may grow to, and the memory that is spare.
+// plan takes the size that any heap may grow to, and the most that connections may add.
 func (h heapSize) plan(small, spare float64) heapPlan {
-	plan := heapPlan{live: h.live, room: min(h.rate*collectionGap.Seconds(), small-h.live)}
-	extra := min(sparePerMarked*(h.marked-cheapMarking), spare)
-	if extra > 0 {
-		plan.room = max(plan.room, h.live, min(h.rate*dearGap.Seconds(), h.live+extra))
-		plan.reserve = min(reserveShare*(h.live+plan.room), extra)
-	}
-	return plan
+	usual := max(h.live, min(h.rate*collectionGap.Seconds(), small-h.live))
+	added := min(float64(h.connections)*roomPerConnection, spare)
+	return heapPlan{live: h.live, room: usual + added, forConnections: added}
 }
-
-// withinHeld returns a dear heap's plan, cut to the memory that was held before a swap. The heap may still double.
-func (p heapPlan) withinHeld() heapPlan {
-	share := max((p.heldBeforeSwap-p.live)/(p.room+p.reserve), p.live/p.room)
-	if p.heldBeforeSwap > 0 && share < 1 {
-		p.room *= share
-		p.reserve *= share
-	}
-	return p
-}
-
-// wholeRoom is what the runtime is told.
-func (p heapPlan) wholeRoom() float64 { return p.room + 2*p.reserve }
 
 // percent returns the plan's GOGC. It moves in steps, since a change stops the world.
 func (p heapPlan) percent() int {
 	const step, leastHeap = 10, 4 << 20
-	return max(int(100*p.wholeRoom()/max(p.live, leastHeap))/step*step, usualPercent)
+	return max(int(100*p.room/max(p.live, leastHeap))/step*step, usualPercent)
 }
 
-// An outlook is what a replica has ahead of it.
-type outlook int
-
-const (
-	calm outlook = iota
-	// A voter that is away will return, and a fleet may then connect.
-	awaitingReturn
-	// A fleet that connects makes much garbage, just when no processor is free to collect it.
-	rushing
-)
-
-func (p *pacer) outlook() outlook {
-	switch {
-	case cores.Rushing():
-		return rushing
-	case p.voterAway():
-		return awaitingReturn
-	}
-	return calm
-}
-
-// A trigger decides when a dear heap is collected. It does so early before a return, and puts it off during
-// a rush for as long as the first reserve lasts. It also hesitates, for a time that is drawn for each
-// collection. Replicas would otherwise all collect at once, as they have the same load.
-type trigger struct {
-	plan       heapPlan
-	hesitation time.Duration
-	unwanted   time.Time // the last time that no collection was wanted
-	looked     time.Time
-}
-
-func (t *trigger) due(grown float64, ahead outlook, now time.Time) bool {
-	room := t.plan.room
-	if ahead == awaitingReturn {
-		room = max(room/3, t.plan.live)
-	}
-	// After a pause every peer seems to be away, and the fleet that is about to connect has not been noticed.
-	if !t.looked.IsZero() && now.Sub(t.looked) > noticedPause {
-		t.unwanted = now.Add(noticedPause)
-	}
-	t.looked = now
-	if (grown < room || ahead == rushing) && now.After(t.unwanted) {
-		t.unwanted = now
-	}
-	return grown >= t.plan.room+t.plan.reserve || now.Sub(t.unwanted) > t.hesitation
-}
-
-// awaitCollection returns once one has ended, and starts it if the plan says so. It reports false if ctx ends first.
+// awaitCollection returns once one has ended. It reports false if ctx ends first.
 func (p *pacer) awaitCollection(ctx context.Context) bool {
 	collected := nextCollection()
-	start := trigger{plan: p.plan, hesitation: rand.N(longestHesitation), unwanted: time.Now()}
 	for {
-		var look <-chan time.Time
-		if p.plan.reserve > 0 {
-			look = time.After(heapPoll)
-		}
 		select {
-		case <-look:
-			if p.dearBeforeSwap {
-				start.plan = p.plan.withinHeld()
-			}
-			grown := readMetrics(allocatedMetric)[0] - p.allocated
-			if start.due(float64(grown), p.outlook(), time.Now()) {
-				runtime.GC()
-				return true
-			}
 		case <-memory.SwapsBegun():
 			plan := p.plan
 			plan.heldBeforeSwap = float64(heldMemory())
-			p.dearBeforeSwap = plan.reserve > 0
 			p.set(plan)
 		case <-collected:
 			return true
@@ -230,24 +140,14 @@ func (p *pacer) awaitCollection(ctx context.Context) bool {
 }
 
 func (p *pacer) measure() heapSize {
-	samples := readMetrics("/gc/heap/live:bytes", "/gc/scan/heap:bytes", allocatedMetric)
-	live, marked, allocated := samples[0], samples[1], samples[2]
+	samples := readMetrics("/gc/heap/live:bytes", allocatedMetric)
+	live, allocated := samples[0], samples[1]
 	now := time.Now()
 	// The average over the last gap, so that one large scan is not taken for a rate.
 	elapsed, window := now.Sub(p.last).Seconds(), collectionGap.Seconds()
 	p.rate = (p.rate*max(window-elapsed, 0) + float64(allocated-p.allocated)) / max(window, elapsed)
 	p.allocated, p.last = allocated, now
-	return heapSize{live: float64(live), marked: float64(min(marked, live)), rate: p.rate}
-}
-
-// lasting returns how many of the marked bytes earn the heap room. What grows while clients hold much of their budget
-// is replies that are being built. If those earned room, a flood of lists would take many times that budget.
-func (p *pacer) lasting(marked float64, clientsHoldMuch bool) float64 {
-	if clientsHoldMuch {
-		marked = min(marked, p.marked)
-	}
-	p.marked = marked
-	return marked
+	return heapSize{live: float64(live), rate: p.rate}
 }
 
 // set changes GOGC, and the soft limit with it.
@@ -265,11 +165,11 @@ func (p *pacer) set(plan heapPlan) {
 func (p heapPlan) limit(given, held int64) int64 {
 	limit := given
 	if p.percent() > usualPercent {
-		planned := int64((p.live + p.wholeRoom()) * leastLimit / smallHeap)
+		planned := int64((p.live + p.room) * leastLimit / smallHeap)
 		limit = min(limit, max(leastLimit, planned, held))
 	}
-	if p.heldBeforeSwap > 0 && p.reserve == 0 {
-		inSwap := int64(max(swapGrowth*p.heldBeforeSwap, leastGrowth*p.live+runtimeOverhead))
+	if p.heldBeforeSwap > 0 {
+		inSwap := int64(max(swapGrowth*p.heldBeforeSwap, leastGrowth*p.live+runtimeOverhead+p.forConnections))
 		limit = min(limit, max(inSwap, held))
 	}
 	return limit

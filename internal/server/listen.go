@@ -39,7 +39,7 @@ func (s Server) listen() (listeners []rpc.Listener, err error) {
 		// Such a port gives no access to the store, as in etcd.
 		listener := rpc.Listener{HTTPOnly: p.flag == metricsFlag || p.flag == httpFlag && !s.Settings.EnableGRPCGateway}
 		if p.TLS {
-			listener.TLS, listener.Tracker = s.Certificates.Client.Server(), s.Certificates.Client
+			listener.TLS, listener.Tracker = s.Certificates.Client.Server(), s.tracker
 		}
 		if listener.Listener, err = p.open(); err != nil {
 			return listeners, err

@@ -6,15 +6,6 @@ import "time"
 const (
 	// collectionGap is the time between collections that pacing aims for.
 	collectionGap = 5 * time.Second
-	// dearGap is the same for a heap that is dear to mark. Reads are slower during a collection, which then
-	// takes a few tenths of a second, so this keeps them to about one in a hundred.
-	dearGap = 30 * time.Second
-	// longestHesitation has room for the collections of five replicas, one after another.
-	longestHesitation = 3 * time.Second
-	// After a pause of the process that is longer than noticedPause, it puts a collection off for that long.
-	noticedPause = 2 * time.Second
-	// heapPoll is how often the pacer of such a heap looks how far it has grown.
-	heapPoll = 100 * time.Millisecond
 )
 
 // For hugepages.go.

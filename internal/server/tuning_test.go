@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,52 +17,29 @@ import (
 	"github.com/swapline/swapline/internal/cores"
 )
 
-func TestOnlyABusyHeapThatIsSmallOrDearIsCollectedLessOften(t *testing.T) {
-	const mb, most = 1 << 20, 256 << 20
+// Promises: read-8.
+func TestOnlyABusySmallHeapOrTLSConnectionsEarnRoom(t *testing.T) {
+	const mb, most, spare = 1 << 20, 256 << 20, mostConnectionRoom
 	for name, c := range map[string]struct {
 		heap         heapSize
 		small, spare float64
 		percent      int
 	}{
-		"idle":                      {heapSize{10 * mb, 5 * mb, 0.1 * mb}, most, spareHeap, 100},
-		"lightly used":              {heapSize{10 * mb, 5 * mb, 6 * mb}, most, spareHeap, 300},
-		"busy":                      {heapSize{64 * mb, 32 * mb, 500 * mb}, most, spareHeap, 300},
-		"large":                     {heapSize{200 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100},
-		"larger than the bound":     {heapSize{2000 * mb, 32 * mb, 500 * mb}, most, spareHeap, 100},
-		"in little memory":          {heapSize{20 * mb, 10 * mb, 500 * mb}, most / 8, 0, 100},
-		"empty":                     {heapSize{0, 0, 500 * mb}, most, spareHeap, 6400},
-		"dear":                      {heapSize{400 * mb, 148 * mb, 100 * mb}, most, spareHeap, 530},
-		"dear and idle":             {heapSize{400 * mb, 148 * mb, 1 * mb}, most, spareHeap, 180},
-		"dear, with little to give": {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 100 * mb, 170},
-		"dear, with none to give":   {heapSize{400 * mb, 148 * mb, 100 * mb}, most, 0, 100},
-		"very dear":                 {heapSize{4096 * mb, 4096 * mb, 500 * mb}, most, spareHeap, 250},
+		"idle":                         {heapSize{10 * mb, 0.1 * mb, 0}, most, spare, 100},
+		"lightly used":                 {heapSize{10 * mb, 6 * mb, 0}, most, spare, 300},
+		"busy":                         {heapSize{64 * mb, 500 * mb, 0}, most, spare, 300},
+		"large":                        {heapSize{200 * mb, 500 * mb, 0}, most, spare, 100},
+		"larger than the bound":        {heapSize{2000 * mb, 500 * mb, 0}, most, spare, 100},
+		"in little memory":             {heapSize{20 * mb, 500 * mb, 0}, most / 8, 0, 100},
+		"empty":                        {heapSize{0, 500 * mb, 0}, most, spare, 6400},
+		"a few clients that list":      {heapSize{400 * mb, 2000 * mb, 36}, most, spare, 100},
+		"a fleet":                      {heapSize{400 * mb, 100 * mb, 12800}, most, spare, 300},
+		"a fleet, with little to give": {heapSize{400 * mb, 100 * mb, 12800}, most, 200 * mb, 150},
+		"a fleet, with none to give":   {heapSize{400 * mb, 100 * mb, 12800}, most, 0, 100},
+		"a huge fleet":                 {heapSize{2048 * mb, 500 * mb, 100000}, most, spare, 150},
 	} {
 		if got := c.heap.plan(c.small, c.spare).percent(); got != c.percent {
 			t.Errorf("%s: GOGC is %d, want %d", name, got, c.percent)
-		}
-	}
-}
-
-// Promises: read-8.
-func TestRepliesThatFillTheBudgetEarnAHeapNoRoom(t *testing.T) {
-	const mb = 1 << 20
-	var p pacer
-	for _, step := range []struct {
-		name            string
-		marked          float64
-		clientsHoldMuch bool
-		percent         int
-	}{
-		{"at first", 20 * mb, false, 100},
-		{"in a flood of lists", 300 * mb, true, 100},
-		{"later in that flood", 300 * mb, true, 100},
-		{"once a fleet has connected", 148 * mb, false, 530},
-		{"in a flood beside that fleet", 400 * mb, true, 530},
-		{"in a flood after the fleet has left", 20 * mb, true, 100},
-	} {
-		heap := heapSize{live: 400 * mb, marked: p.lasting(step.marked, step.clientsHoldMuch), rate: 100 * mb}
-		if got := heap.plan(smallHeap, spareHeap).percent(); got != step.percent {
-			t.Errorf("%s, GOGC is %d, want %d", step.name, got, step.percent)
 		}
 	}
 }
@@ -92,8 +68,8 @@ func TestASwapKeepsToTheMemoryThatWasHeld(t *testing.T) {
 		"with much garbage":   {heapPlan{live: 40 * mb, room: 200 * mb, heldBeforeSwap: 100 * mb}, 110 * mb},
 		"with more live":      {heapPlan{live: 100 * mb, heldBeforeSwap: 100 * mb}, 182 * mb},
 		"as large as it gets": {heapPlan{live: 40 * mb, room: 200 * mb, heldBeforeSwap: leastLimit}, leastLimit},
-		"dear": {
-			heapPlan{live: 256 * mb, room: 512 * mb, reserve: 128 * mb, heldBeforeSwap: 300 * mb}, 4 * leastLimit,
+		"as a fleet connects": {
+			heapPlan{live: 200 * mb, room: 700 * mb, forConnections: 500 * mb, heldBeforeSwap: 100 * mb}, 832 * mb,
 		},
 	} {
 		if got := c.plan.limit(given, 0); got != c.limit {
@@ -112,57 +88,6 @@ func TestThePacerSetsTheRuntime(t *testing.T) {
 		got := readMetrics("/gc/gogc:percent", "/gc/gomemlimit:bytes")
 		if int(got[0]) != plan.percent() || int64(got[1]) != plan.limit(given, 0) {
 			t.Errorf("%+v gives GOGC %d and a limit of %d", plan, got[0], got[1])
-		}
-	}
-}
-
-func TestADearHeapIsCollectedWellBeforeItsGoalAndLaterInARush(t *testing.T) {
-	const mb = 1 << 20
-	plan := heapSize{400 * mb, 148 * mb, 100 * mb}.plan(smallHeap, spareHeap)
-	now := time.Now()
-	start := trigger{plan: plan, hesitation: 1500 * time.Millisecond, unwanted: now}
-	for second, c := range []struct {
-		grown float64
-		ahead outlook
-		due   bool
-	}{
-		{400 * mb, awaitingReturn, false}, {500 * mb, awaitingReturn, false}, {500 * mb, awaitingReturn, true},
-		{1300 * mb, calm, false}, {1300 * mb, calm, false}, {1400 * mb, calm, false}, {1400 * mb, calm, true},
-		{1700 * mb, rushing, false}, {1700 * mb, calm, false}, {1700 * mb, calm, true}, {1760 * mb, rushing, true},
-	} {
-		now = now.Add(time.Second)
-		if start.due(c.grown, c.ahead, now) != c.due {
-			t.Errorf("second %d: %+v is wrong for %+v", second, c, plan)
-		}
-	}
-
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	p := pacer{plan: heapPlan{room: 1, reserve: 1}, voterAway: func() bool { return false }}
-	if !p.awaitCollection(ctx) {
-		t.Error("the pacer started no collection")
-	}
-}
-
-func TestAReplicaThatWasPausedDoesNotCollectAsItReturns(t *testing.T) {
-	const mb, grown = 1 << 20, 1000 << 20
-	now := time.Now()
-	start := trigger{plan: heapSize{400 * mb, 148 * mb, 100 * mb}.plan(smallHeap, spareHeap), unwanted: now}
-	start.due(grown, calm, now)
-	returned := now.Add(7 * time.Second)
-	for since := time.Duration(0); since <= noticedPause+heapPoll; since += heapPoll {
-		if due := start.due(grown, awaitingReturn, returned.Add(since)); due != (since > noticedPause) {
-			t.Errorf("%v after the return, due is %t", since, due)
-		}
-	}
-}
-
-func TestADearHeapKeepsToTheMemoryThatWasHeldBeforeASwap(t *testing.T) {
-	for held, want := range map[float64]float64{0: 3000, 4000: 3000, 1750: 1750, 600: 1125} {
-		plan := heapPlan{live: 500, room: 2000, reserve: 500, heldBeforeSwap: held}.withinHeld()
-		if largest := plan.live + plan.room + plan.reserve; largest != want {
-			t.Errorf("after holding %v, it may grow to %v", held, largest)
 		}
 	}
 }

@@ -3,19 +3,17 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
-// These lists stay under half of the budget, so the collector's pacer takes their replies for a fleet's heap.
-// It grants such a heap room only on a machine that has memory to spare.
+// A reply that is being built is all pointers, as a fleet's connections are, but must earn the heap no room.
+//
+// Promises: read-8.
 func TestAFewClientsThatKeepListingLeasesTakeBoundedMemory(t *testing.T) {
 	const clients, leasesEach, listsEach, limit = 36, 1700, 60, 512 << 20
 	s := startAlone(t, 1)
@@ -52,9 +50,7 @@ func TestAFewClientsThatKeepListingLeasesTakeBoundedMemory(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	s.must(<-listed)
-	var fault error
 	if peak > limit {
-		fault = fmt.Errorf("the replica took %d MiB", peak>>20)
+		t.Errorf("the replica took %d MiB", peak>>20)
 	}
-	knownbug.FailsAtTimes(t, fault)
 }
