@@ -328,7 +328,7 @@ func (f *File) leafBytes() int64 { return measure(extentsOf(f.pool(leafHeap))).l
 
 // snapshot pins the last commit, after which nothing may have changed.
 func (f *File) snapshot() *Snapshot {
-	f.leavesFit = f.leafBytes() < f.source().cache.limit/2
+	f.leavesFit = f.leafBytes() < f.source().cache.limit/leavesFitIn
 	s := &Snapshot{contents: f.contents, file: f, root: f.root, durable: f.durable}
 	s.usage = Usage{
 		File: f.fileLength(), Live: rootsSize + max(f.root.Manifest.Size, f.root.Base.Size),

@@ -189,6 +189,10 @@ func (c *contents) buffered(ref pageRef) (page, error) {
 // all of them. A busy one gets there soon, and evenly spread reads make little garbage.
 const cacheOneLeafIn = 8
 
+// Every leaf that is read goes into the cache if all of them take under one part in leavesFitIn of it.
+// With a larger index, the rare keys of a skewed load would keep most of it in memory, for little gain.
+const leavesFitIn = 4
+
 // leaf returns a leaf, whose bytes may be those of the buffer.
 func (c *contents) leaf(ref pageRef, b *buffer) (page, error) {
 	s := c.source()
