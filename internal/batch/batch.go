@@ -50,8 +50,6 @@ type Spacing struct {
 	// Full, if set, is the size at which a batch gains too little from more company. It then
 	// leaves without a wait, unless fullDepth batches are in flight.
 	Full int
-	// Overlapping lets Relaxed batches leave at their own spacing while a few are in flight.
-	Overlapping bool
 }
 
 // Info describes a batch.
@@ -178,9 +176,6 @@ func (b *Batcher[T]) nextStart() time.Time {
 	depth := passingDepth
 	if b.spacing.Last == nil || b.spacing.Last() {
 		depth = 1
-	}
-	if b.spacing.Overlapping && b.next.Pace == Relaxed {
-		depth = overlap
 	}
 	var spacing time.Duration
 	if b.inFlight >= depth || b.lastSize >= crowd && b.next.Pace == Prompt {

@@ -166,22 +166,6 @@ func TestTripsPaceRelaxedBatchesUnlessTheyTakeTooLong(t *testing.T) {
 	}
 }
 
-func TestOverlappingBatchesKeepTheirOwnSpacing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := &recorder{trip: time.Hour}
-		b, began := New(Spacing{Prompt: time.Minute, Relaxed: time.Second, Overlapping: true}, r.run), time.Now()
-		for i := range 10 {
-			b.Add(Relaxed, i)
-			time.Sleep(time.Second)
-		}
-		b.Wait()
-		want := []time.Time{began, began.Add(time.Second), began.Add(2 * time.Second), began.Add(2*time.Second + time.Minute)}
-		if !slices.Equal(r.starts, want) {
-			t.Errorf("batches left at %v, want %v", r.starts, want)
-		}
-	})
-}
-
 func TestFullBatchesLeaveAtOnceUntilManyAreInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const full = 10

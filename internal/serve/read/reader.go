@@ -160,9 +160,7 @@ func New(life context.Context, o Options) *Reader {
 		forwarded:  o.Forwarded,
 	}
 	r.remoteness.expected = o.ElectionTimeout >= slowNetworkTimeout
-	// A round costs four messages, so under load the reads of two passes over the sockets share one.
-	relaxed := func() time.Duration { return max(o.Thrift*roundSpacing+cores.Linger()/2, cores.LeastSpacing()) }
-	r.rounds = batch.New(batch.Spacing{Prompt: roundSpacing, Linger: relaxed, Full: int(o.Thrift) * keysInShare, Overlapping: true}, r.runRound)
+	r.rounds = batch.New(roundsApart(o.Thrift), r.runRound)
 	r.local = batch.New(batch.Spacing{}, r.runLocal)
 	return r
 }
