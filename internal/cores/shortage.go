@@ -12,8 +12,9 @@ import "time"
 const (
 	widestPace = 4 * time.Millisecond
 	// The pace widens from roomyShare of the processors in use, and is widest from tightShare.
-	roomyShare = 0.4
-	tightShare = 0.65
+	// Below about half there are processors to spare, and a wait would buy nothing.
+	roomyShare = 0.55
+	tightShare = 0.7
 	// Below leastWideRate requests a second, even the widest pace would gather too few.
 	leastWideRate = 1000
 	// A trial comes after trialEvery periods, or after retrialAfter while the choice is in doubt.

@@ -81,7 +81,7 @@ func mergeResident(ctx context.Context) error {
 			if _, _, errno := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&resident[0]))); errno != 0 || bytes.IndexByte(resident, 0) >= 0 {
 				continue
 			}
-			if cores.Pressed() || cores.Rushing() {
+			if cores.Pressed() {
 				return nil
 			}
 			began := time.Now()
