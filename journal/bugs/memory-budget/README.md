@@ -44,3 +44,4 @@
 | [events-waiting-for-the-link-refuse-writes](events-waiting-for-the-link-refuse-writes.md) | Events that waited for the link used up the budget, and others' writes were refused | fixed |
 | [link-window-doubles-without-end](link-window-doubles-without-end.md) | After a pause of the link, its window doubled without end, and leases were lost | fixed |
 | [streams-keep-their-callers-ranges](streams-keep-their-callers-ranges.md) | Watch streams kept their callers' ranges outside the budget | fixed |
+| [steady-lists-earn-the-heap-room](steady-lists-earn-the-heap-room.md) | Steady lists took a replica to 1.9 GB | fixed |

@@ -15,5 +15,6 @@ Overload, memory, fairness and Go's runtime.
 | [containing-a-client](containing-a-client.md) | Denied writes out of the log, telling a flood from a load, quotas, rates and `top` | current |
 | [a-fleet-that-reconnects](a-fleet-that-reconnects.md) | Letting in a fleet that reconnects | current |
 | [a-load-is-no-flood](a-load-is-no-flood.md) | A load is no flood | current |
-| [dear-heaps](dear-heaps.md) | Collecting a heap of 18,000 connections | current |
+| [dear-heaps](dear-heaps.md) | Collecting a heap of 18,000 connections | replaced |
 | [pacing-by-busy-processors](pacing-by-busy-processors.md) | Pacing by how busy the processors are | current |
+| [fixed-rules-for-the-heap](fixed-rules-for-the-heap.md) | Each controller timed by itself, and the rules that replace those of the heap and of a fleet's return | current |

@@ -1,6 +1,6 @@
 # Collecting a heap of 18,000 connections
 
-**Status:** current.
+**Status:** replaced by [fixed rules](fixed-rules-for-the-heap.md). c44954ff has this design.
 
 ## The problem
 

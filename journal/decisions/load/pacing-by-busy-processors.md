@@ -1,6 +1,6 @@
 # Pacing by how busy the processors are
 
-**Status:** current.
+**Status:** current. The pace [now widens from 55% to 70%](fixed-rules-for-the-heap.md).
 
 ## The problem
 
