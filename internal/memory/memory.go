@@ -24,8 +24,8 @@ const (
 // has set it from its cgroup, unless GOMEMLIMIT did. Pacing the collector moves it later.
 var Limit = sync.OnceValue(func() int64 { return debug.SetMemoryLimit(-1) }) // a negative limit only reads
 
-// Budget returns bytes, or a share of it if Limit is low.
-func Budget(bytes int64) int64 { return budgetWithin(Limit(), bytes) }
+// Budget returns bytes, or a share of it if Limit is low. A small machine counts as a container of its size.
+func Budget(bytes int64) int64 { return budgetWithin(min(Limit(), installed()/2), bytes) }
 
 // Spare returns how much of bytes may go to what only makes a replica quicker under a heavy load.
 // That is all of them with 8 GiB for the process, and none with 1 GiB.

@@ -45,3 +45,4 @@
 | [link-window-doubles-without-end](link-window-doubles-without-end.md) | After a pause of the link, its window doubled without end, and leases were lost | fixed |
 | [streams-keep-their-callers-ranges](streams-keep-their-callers-ranges.md) | Watch streams kept their callers' ranges outside the budget | fixed |
 | [steady-lists-earn-the-heap-room](steady-lists-earn-the-heap-room.md) | Steady lists took a replica to 1.9 GB | fixed |
+| [small-machine-gets-whole-budgets](small-machine-gets-whole-budgets.md) | A small machine got whole budgets | fixed |

@@ -11,6 +11,6 @@ An earlier fix withheld the room only while clients held over half of their budg
 
 **Fix.** The guess is gone. [Room comes from the count of open TLS connections](../../decisions/load/fixed-rules-for-the-heap.md), and no request earns any.
 
-**Tests.** `TestAFewClientsThatKeepListingLeasesTakeBoundedMemory` (lab/scenarios) was an expected failure, and is now plain. `TestOnlyABusySmallHeapOrTLSConnectionsEarnRoom` (server) holds the rule.
+**Tests.** `TestAFewClientsThatKeepListingLeasesTakeBoundedMemory` (lab/scenarios) was an expected failure, and is now plain. Without the fix it saw 1,143 and 1,807 MiB, against its limit of 512. `TestOnlyABusySmallHeapOrTLSConnectionsEarnRoom` (server) holds the rule.
 
 **Cost.** A replica with few connections and a large heap is collected as often as in release 5.
