@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,17 +13,21 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/swapline/swapline/internal/api"
+	"github.com/swapline/swapline/internal/rpc"
 	"github.com/swapline/swapline/internal/wait"
 )
 
 const drainPoll = 100 * time.Millisecond
 
-// A full replica closes a connection before it knows whose it is, so it can neither spare an operator's nor say why.
-const fullReplicaAdvice = `the replica closed the connection, as it does at its limit on connections. ` +
+// reservedTries allows for a burst of other clients, which hold the reserved connections until they are refused.
+const reservedTries = 20
+
+const fullReplicaAdvice = `the replica closed the connection, as release 6 does at its limit on connections. ` +
 	`If its log says "too many connections", raise its open-file limit with ` +
 	`"prlimit --pid PID --nofile=LIMIT", and try again`
 
@@ -48,7 +53,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Over+c.Timeout)
 	defer cancel()
-	pages := &http.Client{Transport: &http.Transport{TLSClientConfig: security}}
+	pages := c.reach(ctx, security)
 	for told := ""; ; {
 		state, err := c.state(ctx, pages)
 		switch {
@@ -73,6 +78,24 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		}
 		wait.Sleep(ctx, drainPoll)
 	}
+}
+
+// reach returns a client for the replica's pages. If the replica hangs up, as it does on others
+// at its limit on connections, that client and the command's calls ask for reserved connections.
+func (c *drainCommand) reach(ctx context.Context, security *tls.Config) *http.Client {
+	pages := &http.Client{Transport: &http.Transport{TLSClientConfig: security}}
+	_, err := c.state(ctx, pages)
+	if !hungUp(err) {
+		return pages
+	}
+	pages = &http.Client{Transport: &http.Transport{TLSClientConfig: security, DialContext: rpc.DialReserved}}
+	c.dialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return rpc.DialReserved(ctx, "tcp", address)
+	})}
+	for try := 0; try < reservedTries && hungUp(err) && wait.Sleep(ctx, drainPoll); try++ {
+		_, err = c.state(ctx, pages)
+	}
+	return pages
 }
 
 func (c *drainCommand) state(ctx context.Context, pages *http.Client) (state api.DrainState, _ error) {

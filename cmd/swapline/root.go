@@ -37,6 +37,8 @@ type rootLogin struct {
 	clientTLS
 	User     string `placeholder:"NAME[:PASSWORD]" env:"SWAPLINE_USER" help:"A user with the root role, if authentication is on."`
 	Password string `env:"SWAPLINE_PASSWORD" help:"That user's password."`
+
+	dialOptions []grpc.DialOption
 }
 
 // invoke calls one of Swapline's own methods, and words its error for an operator.
@@ -155,5 +157,6 @@ func (c rootLogin) connect(ctx context.Context, endpoints []string) (*clientv3.C
 	name, password, _ := strings.Cut(c.User, ":")
 	return clientv3.New(clientv3.Config{
 		Context: ctx, Endpoints: c.urls(endpoints), TLS: security, Username: name, Password: cmp.Or(c.Password, password), Logger: zap.NewNop(),
+		DialOptions: c.dialOptions,
 	})
 }

@@ -30,6 +30,7 @@ const (
 // conn is one HTTP/2 connection. Its methods need mu unless they say otherwise.
 type conn struct {
 	server  *Server
+	count   *gauge // in which it has its place
 	account *memory.Account
 	second  *memory.Account // see Stream.AccountIn; under mu
 	tls     *tls.Conn       // over sock, or nil
@@ -106,7 +107,7 @@ type conn struct {
 func newConn(s *Server, fd descriptor, remote, local net.Addr) *conn {
 	now := time.Now()
 	c := &conn{
-		server: s, account: s.opts.Memory.NewAccount(),
+		server: s, count: &s.conns, account: s.opts.Memory.NewAccount(),
 		sock:     socket{fd: fd, remote: remote, local: local},
 		usesLink: onAnotherMachine(remote, local),
 		// A new socket is writable, which earns it a first turn to send the
@@ -298,7 +299,7 @@ func (c *conn) close() {
 	if c.tracker != nil {
 		c.tracker.Forget(c.tls)
 	}
-	c.server.conns.release()
+	c.count.release()
 	c.server.open.Done()
 }
 

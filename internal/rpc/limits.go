@@ -62,6 +62,8 @@ const (
 	spareDescriptors = 1024
 	// probeConns of those are for HTTP-only listeners, so that probes get through a full client port.
 	probeConns = 64
+	// reservedConns more are for operators' commands.
+	reservedConns = 64
 )
 
 var (

@@ -90,6 +90,12 @@ const (
 	shareTime = 500 * time.Microsecond
 )
 
+// For reserve.go.
+const (
+	// knockTimeout is how long a connection past the limit may stay silent.
+	knockTimeout = time.Second
+)
+
 // For server.go.
 const (
 	// complaintGap is the least time between warnings about clients' certificates.

@@ -31,15 +31,12 @@ type Tracker interface {
 const http1Protocol = "http/1.1"
 
 // prepareTLS has the listener offer its HTTP versions.
-func (l *Listener) prepareTLS(redials *redials) {
+func (l *Listener) prepareTLS() {
 	usual, dismissed := []string{http2.NextProtoTLS, http1Protocol}, []string{http1Protocol, http2.NextProtoTLS}
 	if l.HTTPOnly {
 		usual, dismissed = []string{http1Protocol}, []string{http1Protocol}
 	}
 	l.TLS, l.dismissedTLS = withProtocols(l.TLS, usual), withProtocols(l.TLS, dismissed)
-	if l.TLS != nil {
-		redials.screen(l.dismissedTLS)
-	}
 }
 
 // withProtocols returns config, and any that it hands out per client, set up

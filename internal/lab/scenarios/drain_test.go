@@ -153,7 +153,7 @@ func TestDrainChangesNothingWhileAMajorityNeedsTheVoter(t *testing.T) {
 	}
 }
 
-func TestDrainSaysHowToGetPastTheLimitOnConnections(t *testing.T) {
+func TestDrainReachesAReplicaAtItsLimitOnConnections(t *testing.T) {
 	const fewFiles, clients = 400, 250 // half of the files are for connections
 	s := start(t, 3)
 	_, followers := s.roles()
@@ -173,12 +173,8 @@ func TestDrainSaysHowToGetPastTheLimitOnConnections(t *testing.T) {
 	var files unix.Rlimit
 	s.must(unix.Prlimit(full.PID(), unix.RLIMIT_NOFILE, nil, &files))
 	s.must(unix.Prlimit(full.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: fewFiles, Max: files.Max}, nil))
-	if output, err := s.drain(full, "--over=0s"); err == nil || !strings.Contains(output, "prlimit") {
-		t.Fatalf("at the limit, drain ended with %v: %s", err, output)
-	}
-	s.must(unix.Prlimit(full.PID(), unix.RLIMIT_NOFILE, &files, nil))
 	if output, err := s.drain(full, "--over=0s"); err != nil {
-		t.Fatalf("with the limit raised, drain ended with %v: %s", err, output)
+		t.Fatalf("at the limit, drain ended with %v: %s", err, output)
 	}
 }
 

@@ -58,3 +58,4 @@
 | [short-outage-silences-etcd3gw-for-good](short-outage-silences-etcd3gw-for-good.md) | Four seconds without a majority silenced etcd3gw's watches for good | fixed |
 | [python-watch-gets-a-response-with-no-event](python-watch-gets-a-response-with-no-event.md) | python-etcd3 took unasked progress for a change of its key | fixed |
 | [denied-lock-leaves-a-lease](denied-lock-leaves-a-lease.md) | A denied Lock left a lease | fixed |
+| [drained-replica-hangs-up-at-the-hello](drained-replica-hangs-up-at-the-hello.md) | A drained replica hung up on clients that looked like its crowd, and a full one on `drain` | fixed |

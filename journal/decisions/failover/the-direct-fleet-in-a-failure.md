@@ -1,6 +1,6 @@
 # The direct fleet through a dark zone and a rolling restart
 
-**Status:** current.
+**Status:** current, but for hanging up at the hello, which was [removed](../../bugs/client-libraries/drained-replica-hangs-up-at-the-hello.md), and giving way, which [now has a bound](../../bugs/faulty-tests/a-thinned-crowd-passed.md).
 
 ## The problem
 
