@@ -46,6 +46,7 @@ import (
 	"github.com/swapline/swapline/internal/refusal"
 	"github.com/swapline/swapline/internal/replica"
 	"github.com/swapline/swapline/internal/rpc"
+	"github.com/swapline/swapline/internal/serve/fair"
 	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/serve/identity"
 	"github.com/swapline/swapline/internal/serve/read"
@@ -270,12 +271,12 @@ func writeWith[R response](ctx context.Context, s *server, request proto.Message
 func (s *server) commit(
 	ctx context.Context, rate rate, c state.Credential, request proto.Message, commit committer,
 ) (proto.Message, error) {
-	ticket := guard.Ticket{NoRate: rate == noRate}
-	if err := s.guard.Admit(ctx, &ticket, c, request); err != nil {
+	user, err := s.guard.Admit(ctx, c, request, rate != noRate)
+	if err != nil {
 		return nil, err
 	}
-	reply, err := commit(ctx, c, request)
-	s.guard.End(&ticket, err)
+	reply, err := commit(fair.WithUser(ctx, user), c, request)
+	s.guard.End(user, err)
 	return reply, err
 }
 

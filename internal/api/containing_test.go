@@ -350,8 +350,14 @@ func TestAFloodWaitsAndIsNamed(t *testing.T) {
 	})
 	modest := y.as("root", y.Node(0))
 	for _, n := range y.Nodes()[2:] {
-		for must(n.Metric(y.ctx, delayed)) == 0 {
+		// The small puts are slow only for the distance, which harms nobody. 16 MiB at once are a flood at any speed.
+		for machine := y.as("machine", n); must(n.Metric(y.ctx, delayed)) == 0; {
 			must(modest.Put(y.ctx, "modest", "v"))
+			var burst sync.WaitGroup
+			for range 18 {
+				burst.Go(func() { _, _ = machine.Put(y.ctx, "mine/hot/large", strings.Repeat("v", 1<<20)) })
+			}
+			burst.Wait()
 		}
 	}
 	if must(y.Node(0).Metric(y.ctx, delayed)) > 0 {

@@ -8,7 +8,6 @@ import (
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/rpc"
-	"github.com/swapline/swapline/internal/serve/guard"
 	"github.com/swapline/swapline/internal/state"
 	"github.com/swapline/swapline/internal/state/auth"
 )
@@ -29,26 +28,26 @@ func (s *server) quickWrite(encode func(state.Credential, []byte) state.Command)
 		if command == nil || clients.Of(call).ResendsWrites {
 			return false
 		}
-		w := &writeCall{server: s, call: call, command: command}
-		return s.guard.Start(&w.ticket, c, command, w)
+		user, decided, refusal := s.guard.Start(c, command)
+		if !decided {
+			return false
+		}
+		w := &writeCall{server: s, call: call, user: user}
+		if refusal != nil {
+			w.Answer(nil, refusal)
+			w.Deliver()
+		} else {
+			s.replica.Writes().Start(paceOf(call), call.Account(), user, command, w)
+		}
+		return true
 	}
 }
 
-// writeCall is a call as a [guard.Waiter], and then as a [write.Caller].
+// writeCall is a call as a [write.Caller].
 type writeCall struct {
-	server  *server
-	call    *rpc.Stream
-	command state.Command
-	ticket  guard.Ticket
-}
-
-func (w *writeCall) Proceed(refusal error) {
-	if refusal == nil {
-		w.server.replica.Writes().Start(paceOf(w.call), w.call.Account(), w.command, w)
-		return
-	}
-	w.Answer(nil, refusal)
-	w.Deliver()
+	server *server
+	call   *rpc.Stream
+	user   string
 }
 
 func (w *writeCall) Gone() bool { return w.call.Abandoned() }
@@ -59,7 +58,7 @@ func (w *writeCall) Context() context.Context {
 
 func (w *writeCall) Answer(reply proto.Message, err error) {
 	w.call.Prefetch()
-	w.server.guard.End(&w.ticket, err)
+	w.server.guard.End(w.user, err)
 	w.call.Hold(signed[response](w.server, reply, err))
 }
 

@@ -23,6 +23,9 @@ const (
 	fromVoter byte = 1 << iota
 	relaxed
 	relayed // from a replica whose own way to the leader seems broken
+
+	// The upper half is a [batch.Wait].
+	waitShift = 4
 )
 
 // Options connects a Caller to its replica.
@@ -77,8 +80,11 @@ func (c *Caller) Leading() bool {
 }
 
 // Header returns the start of a call's body.
-func (c *Caller) Header(pace batch.Pace) []byte {
-	var header byte
+func (c *Caller) Header(pace batch.Pace) []byte { return c.HeaderAfter(pace, 0) }
+
+// HeaderAfter is Header for requests that have waited here. Releases before 7 ignore that.
+func (c *Caller) HeaderAfter(pace batch.Pace, waited batch.Wait) []byte {
+	header := byte(waited) << waitShift
 	if !c.opts.ReadReplica {
 		header |= fromVoter
 	}
@@ -121,6 +127,9 @@ func (c *Caller) Serving(handler Handler) Handler {
 		}
 		if body[0]&relaxed != 0 {
 			ctx = batch.WithPace(ctx, batch.Relaxed)
+		}
+		if waited := batch.Wait(body[0] >> waitShift); waited > 0 {
+			ctx = batch.WithWait(ctx, waited)
 		}
 		return handler(ctx, body[1:])
 	}

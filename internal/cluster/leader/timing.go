@@ -30,6 +30,11 @@ func (c *Caller) CommitTime() time.Duration {
 	return trips + syncsInACommit*c.opts.Health.SyncTime()
 }
 
+// WriteTime returns how long they make a write take. Unlike CommitTime, it allows for no move to another upstream.
+func (c *Caller) WriteTime() time.Duration {
+	return 2*c.opts.Routes.RoundTrip() + syncsInACommit*c.opts.Health.SyncTime()
+}
+
 func (c *Caller) readRelayDelay() time.Duration {
 	return c.relayDelay(leastReadRelayDelay, health.LateRounds)
 }

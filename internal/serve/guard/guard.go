@@ -1,5 +1,6 @@
 // Package guard keeps one user of a replica from harming the others. It stands between a client's request and the
-// write or read path: it turns away writes that the log would refuse, enforces rate limits, and has a flood wait.
+// write or read path: it turns away writes that the log would refuse, enforces rate limits, and has a flood of lists
+// wait. A flood of writes waits in package fair.
 //
 // Invariants:
 //
@@ -43,7 +44,7 @@ type Guard struct {
 	meters atomic.Pointer[meters] // nil while there is no rate limit
 	// denied are the users whom the log has lately denied, and full the prefixes that have lately had no room.
 	denied, full suspects
-	gate         gate
+	company      company
 	lists        listGate
 
 	spared, limited prometheus.Counter
@@ -56,13 +57,10 @@ func New(opts Options) *Guard {
 		opts:    opts,
 		spared:  declare.Counter("swapline_screened_writes_total", "Writes that were denied, or refused by a quota, without a log entry."),
 		limited: declare.Counter("swapline_rate_limited_requests_total", "Requests refused by a rate limit."),
-		gate: gate{
-			company: company{assumed: opts.Partial}, users: map[string]*share{}, loads: map[string]*load{},
-			delayed: declare.Counter("swapline_flood_delayed_writes_total", "Writes that waited, or were refused, behind their own user's flood."),
-		},
+		company: company{assumed: opts.Partial},
 	}
 	g.lists = listGate{
-		accompanied: g.gate.accompanied, users: map[string]*lister{},
+		accompanied: g.Accompanied, users: map[string]*lister{},
 		delayed: declare.Counter("swapline_flood_delayed_lists_total", "Lists that waited, or were refused, behind their own user's flood."),
 	}
 	return g
@@ -76,7 +74,7 @@ func (g *Guard) Reload(r backend.Reader) error {
 // Observe takes the view that the applier has just published.
 func (g *Guard) Observe(r backend.Reader, fx *state.Effects) error {
 	if fx.Writers.Last != "" {
-		g.gate.meet(fx.Writers)
+		g.company.meet(fx.Writers)
 	}
 	if fx.AuthChanged {
 		on, err := auth.Enabled(r)
@@ -156,34 +154,25 @@ func (g *Guard) mayLackRoom(req proto.Message) bool {
 	return !g.full.empty() && !state.EachKey(req, func(key []byte, writes bool) bool { return !writes || !g.full.hasPrefixOf(key) })
 }
 
-// Start is [Guard.Admit] for a caller that must not block. It reports false, and has done nothing, if the write
-// needs Admit after all. Otherwise w.Proceed is called once, now or later, and then [Guard.End] must be.
-func (g *Guard) Start(t *Ticket, c state.Credential, command state.Command, w Waiter) (taken bool) {
-	var (
-		found   finding
-		refusal error
-	)
+// Start is [Guard.Admit] for a caller that must not block. If the write needs Admit after all, it is not decided,
+// and nothing has been done.
+func (g *Guard) Start(c state.Credential, command state.Command) (user string, decided bool, refusal error) {
+	var found finding
 	if g.authOn.Load() || g.meters.Load() != nil || !g.full.empty() {
 		command.Lend(func(req proto.Message) {
 			found = g.glance(c, req)
-			if found.suspect = found.suspect || g.denied.has(found.user) || command.Grows() && g.mayLackRoom(req); !found.suspect {
+			found.suspect = found.suspect || g.denied.has(found.user) || command.Grows() && g.mayLackRoom(req)
+			if !found.suspect {
 				refusal = g.charge(found, req, writes)
 			}
 		})
 	}
-	switch {
-	case found.suspect:
-		return false
-	case refusal != nil:
-		w.Proceed(refusal)
-	default:
-		g.gate.enter(t, found.user, c, len(command), w)
-	}
-	return true
+	return found.user, !found.suspect, refusal
 }
 
-// Admit returns once a write may go to the log, or with why it may not. Unless it fails, [Guard.End] must follow.
-func (g *Guard) Admit(ctx context.Context, t *Ticket, c state.Credential, req proto.Message) error {
+// Admit returns whose a write is, or why it may not go to the log. Unless it fails, [Guard.End] must follow.
+// Only a rated write counts against the rate limits.
+func (g *Guard) Admit(ctx context.Context, c state.Credential, req proto.Message, rated bool) (user string, _ error) {
 	found, _ := g.study(c, req)
 	if found.suspect || g.mayLackRoom(req) || g.opts.Partial && g.denied.has(found.user) {
 		// Any other failure leaves the write to the log.
@@ -191,37 +180,20 @@ func (g *Guard) Admit(ctx context.Context, t *Ticket, c state.Credential, req pr
 			if g.spared.Inc(); g.denied.has(found.user) {
 				g.denied.add(found.user)
 			}
-			return err
+			return "", err
 		}
 	}
-	if !t.NoRate {
-		if err := g.charge(found, req, writes); err != nil {
-			return err
-		}
+	if !rated {
+		return found.user, nil
 	}
-	w := blockedWaiter{ctx, make(chan error, 1)}
-	g.gate.enter(t, found.user, c, proto.Size(req), w)
-	refusal := <-w.turn
-	if refusal != nil {
-		g.gate.leave(t)
-	}
-	return refusal
+	return found.user, g.charge(found, req, writes)
 }
 
-type blockedWaiter struct {
-	ctx  context.Context
-	turn chan error
-}
-
-func (w blockedWaiter) Proceed(refusal error) { w.turn <- refusal }
-func (w blockedWaiter) Gone() bool            { return w.ctx.Err() != nil }
-
-// End takes the outcome of a write. It never blocks.
-func (g *Guard) End(t *Ticket, outcome error) {
-	if outcome != nil && !g.noteFull(outcome) && t.share != nil && state.Denies(outcome) {
-		g.denied.add(t.share.user)
+// End takes the outcome of a user's write. It never blocks.
+func (g *Guard) End(user string, outcome error) {
+	if outcome != nil && !g.noteFull(outcome) && user != "" && state.Denies(outcome) {
+		g.denied.add(user)
 	}
-	g.gate.leave(t)
 }
 
 // noteFull reports whether a write was refused by a prefix's quota.
@@ -252,15 +224,15 @@ func (g *Guard) QuickRead(c state.Credential, req proto.Message) (decided bool, 
 
 // minds reports whether it matters who makes a read.
 func (g *Guard) minds(c state.Credential, req proto.Message) bool {
-	return g.meters.Load().mayLimitRead(req) || g.gate.company.awaits(c)
+	return g.meters.Load().mayLimitRead(req) || g.company.awaits(c)
 }
 
 func (g *Guard) countRead(found finding, req proto.Message) error {
 	if found.suspect {
 		return nil
 	}
-	if found.user != "" && g.gate.company.loner.Load() != nil {
-		g.gate.meet(state.Writers{Last: found.user})
+	if found.user != "" && g.company.loner.Load() != nil {
+		g.company.meet(state.Writers{Last: found.user})
 	}
 	return g.charge(found, req, reads)
 }

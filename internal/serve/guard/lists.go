@@ -48,65 +48,84 @@ type listGate struct {
 	waiting int
 }
 
-// A lister is one user's share, in which each list is a unit.
+// A Ticket is one list's way through a Guard. Its zero value is ready for use.
+type Ticket struct {
+	lister *lister // nil unless it is under way, and has a user
+}
+
+// A lister is what one user has at the gate.
 type lister struct {
-	share
-	bound               int // zero while there is none
+	user                string
+	underWay            int
+	waiting             []waitingList // the oldest first
+	bound               int           // zero while there is none
 	startedAt, waitedAt time.Time
+}
+
+type waitingList struct {
+	ctx   context.Context
+	since time.Time
+	// turn gets nil once it may begin, or else its refusal.
+	turn chan error
 }
 
 func (g *listGate) admit(ctx context.Context, t *Ticket, user string, c state.Credential, pool *memory.Pool) error {
 	g.mu.Lock()
 	l := g.users[user]
 	if l == nil {
-		l = &lister{share: share{user: user}}
+		l = &lister{user: user}
 		g.users[user] = l
 	}
-	if l.bound == 0 && l.units >= floodLists && g.accompanied(user, c) {
-		l.bound, l.startedAt, l.waitedAt = l.units, time.Now(), time.Now()
+	if l.bound == 0 && l.underWay >= floodLists && g.accompanied(user, c) {
+		l.bound, l.startedAt, l.waitedAt = l.underWay, time.Now(), time.Now()
 		go g.restrain(l, c, pool)
 	}
-	if l.waiting.length == 0 && (l.bound == 0 || l.units < l.bound) {
-		t.share, l.units = &l.share, l.units+1
+	if len(l.waiting) == 0 && (l.bound == 0 || l.underWay < l.bound) {
+		t.lister, l.underWay = l, l.underWay+1
 		g.mu.Unlock()
 		return nil
 	}
-	if g.delayed.Inc(); l.waiting.length >= mostWaitingLists-g.waiting {
+	g.delayed.Inc()
+	if len(l.waiting) >= mostWaitingLists-g.waiting {
 		g.mu.Unlock()
 		return refusal.TooMany(refusal.Flood)
 	}
-	w := blockedWaiter{ctx, make(chan error, 1)}
-	t.since, t.waiter = time.Now(), w
-	l.waiting.push(t)
+	w := waitingList{ctx, time.Now(), make(chan error, 1)}
+	l.waiting = append(l.waiting, w)
 	g.waiting++
 	g.mu.Unlock()
-	return <-w.turn
+	err := <-w.turn
+	if err == nil {
+		t.lister = l
+	}
+	return err
 }
 
 func (g *listGate) leave(t *Ticket) {
-	if t.share == nil {
+	if t.lister == nil {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l := g.users[t.share.user]
-	t.share, l.units = nil, l.units-1
+	l := t.lister
+	t.lister, l.underWay = nil, l.underWay-1
 	g.release(l, l.bound)
 }
 
 // release starts waiting lists until the user has so many under way, and refuses those that have waited too long.
 func (g *listGate) release(l *lister, most int) {
-	for ; l.waiting.length > 0; g.waiting-- {
-		if next := l.waiting.first; time.Since(next.since) > state.MemoryPatience || next.waiter.Gone() {
-			l.waiting.pop().waiter.Proceed(refusal.TooMany(refusal.Flood))
-		} else if l.units < most {
-			next.share, l.units, l.startedAt = &l.share, l.units+1, time.Now()
-			l.waiting.pop().waiter.Proceed(nil)
+	for ; len(l.waiting) > 0; g.waiting-- {
+		if next := l.waiting[0]; time.Since(next.since) > state.MemoryPatience || next.ctx.Err() != nil {
+			next.turn <- refusal.TooMany(refusal.Flood)
+		} else if l.underWay < most {
+			l.underWay, l.startedAt = l.underWay+1, time.Now()
+			next.turn <- nil
 		} else {
 			break
 		}
+		l.waiting[0], l.waiting = waitingList{}, l.waiting[1:]
 	}
-	if l.units == 0 && l.bound == 0 {
+	if l.underWay == 0 && l.bound == 0 {
 		delete(g.users, l.user)
 	}
 }
@@ -124,7 +143,7 @@ func (g *listGate) restrain(l *lister, c state.Credential, pool *memory.Pool) {
 func (g *listGate) review(l *lister, harmful, full bool) (bounded bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if l.waiting.length > 0 {
+	if len(l.waiting) > 0 {
 		l.waitedAt = time.Now()
 	}
 	switch {
@@ -132,12 +151,12 @@ func (g *listGate) review(l *lister, harmful, full bool) (bounded bool) {
 		l.bound = 0
 	case harmful:
 		l.bound = max(l.bound/2, cores.Most()/2, 1)
-	case l.waiting.length > 0:
+	case len(l.waiting) > 0:
 		l.bound += l.bound/8 + 1
 	}
 	most := l.bound
 	if !full && time.Since(l.startedAt) > longestStall {
-		most = max(most, l.units+1)
+		most = max(most, l.underWay+1)
 	}
 	g.release(l, most)
 	return l.bound > 0

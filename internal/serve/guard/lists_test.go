@@ -96,13 +96,18 @@ func TestListsThatHarmNobodyAreNotHeldBack(t *testing.T) {
 
 func TestAUserWhoOnlyListsFindsCompanyAtAnyTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, noisy := &New(Options{}).gate, state.Credential{CommonName: "noisy"}
+		g, noisy := New(Options{}), state.Credential{CommonName: "noisy"}
 		for range 3 {
-			if time.Sleep(companyTime); g.accompanied("noisy", noisy) {
+			time.Sleep(companyTime)
+			if g.Accompanied("noisy", noisy) {
 				t.Fatal("it is its own company")
 			}
 		}
-		if g.meet(state.Writers{Last: "modest"}); !g.accompanied("noisy", noisy) {
+		if g.company.awaits(noisy) || !g.company.awaits(state.Credential{CommonName: "reader"}) {
+			t.Error("the guard does not listen for just the reads of others")
+		}
+		g.company.meet(state.Writers{Last: "modest"})
+		if !g.Accompanied("noisy", noisy) {
 			t.Error("another user went unnoticed")
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/route"
 	"github.com/swapline/swapline/internal/memory"
 	"github.com/swapline/swapline/internal/refusal"
+	"github.com/swapline/swapline/internal/serve/fair"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -42,7 +43,7 @@ func (p *Path) commitFor(ctx context.Context, from source, command state.Command
 	r := newRequest(ctx, 1)
 	r.source = from
 	for _, w := range p.take(r, []state.Command{command}) {
-		p.enqueue(batch.PaceOf(ctx), w)
+		p.enqueue(batch.PaceOf(ctx), fair.UserOf(ctx), w)
 	}
 	if !r.await() {
 		return state.Result{Err: route.ErrUnknown}
@@ -52,8 +53,8 @@ func (p *Path) commitFor(ctx context.Context, from source, command state.Command
 
 // Start is Commit for a client's command that names only single keys, and nests no transaction.
 // It never blocks: the command joins a batch, and caller is answered later. account is that of the client's connection.
-func (p *Path) Start(pace batch.Pace, account *memory.Account, command state.Command, caller Caller) {
-	err := p.enqueueFor(pace, account, write{command: command, caller: caller})
+func (p *Path) Start(pace batch.Pace, account *memory.Account, user string, command state.Command, caller Caller) {
+	err := p.enqueueFor(pace, account, user, write{command: command, caller: caller})
 	if err == nil {
 		return
 	}
@@ -62,15 +63,15 @@ func (p *Path) Start(pace batch.Pace, account *memory.Account, command state.Com
 }
 
 // enqueueFor counts a write against the limits and queues it, or returns its refusal.
-func (p *Path) enqueueFor(pace batch.Pace, account *memory.Account, w write) error {
+func (p *Path) enqueueFor(pace batch.Pace, account *memory.Account, user string, w write) error {
 	if !p.admit(w.command) {
 		return refusal.TooMany(refusal.Writes)
 	}
-	if err := p.weigh(&w, account); err != nil {
+	if err := p.weigh(&w, account, user); err != nil {
 		p.dismiss(w.command)
 		return err
 	}
-	p.enqueue(pace, w)
+	p.enqueue(pace, user, w)
 	return nil
 }
 
@@ -82,7 +83,7 @@ func (p *Path) admit(command state.Command) bool {
 	if laneOf(command) != ordinary {
 		return true
 	}
-	if n := p.unanswered.Add(1); n > mostUnanswered || n > mostBehindJob && (p.job.running() || p.line.standing.Load()) {
+	if n := p.unanswered.Add(1); n > mostUnanswered || n > mostBehindJob && (p.job.running() || p.queue.Throttling()) {
 		p.dismiss(command)
 		return false
 	}

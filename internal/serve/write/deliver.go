@@ -60,20 +60,21 @@ type delivery struct {
 	offered state.Scope
 }
 
-// part gives each lane of the batch a delivery of its own, and reports whether there were several.
+// part gives a delivery of their own to the writes of each lane and each deadline, and reports whether there were
+// several. So no write is refused early, or answered late, for sharing a batch with a flood.
 func (d *delivery) part() (parted bool) {
 	for {
-		other := slices.IndexFunc(d.writes, func(w write) bool { return w.lane != d.writes[0].lane })
+		other := slices.IndexFunc(d.writes, func(w write) bool { return w.course() != d.writes[0].course() })
 		if other < 0 {
 			return parted
 		}
-		lane := d.writes[other].lane
+		course := d.writes[other].course()
 		var leaving []write
 		d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-			if w.lane == lane {
+			if w.course() == course {
 				leaving = append(leaving, w)
 			}
-			return w.lane == lane
+			return w.course() == course
 		})
 		d.deliverApart(leaving)
 		parted = true
@@ -102,9 +103,8 @@ func (d *delivery) run(ctx context.Context) {
 
 // finish gives a write its outcome. A caller hears it only at the next deliver.
 func (d *delivery) finish(w *write, o outcome) {
-	if w.account.AddFor(w.borrower, -w.weight()); w.counted {
-		d.opts.Throttle.EndWrite()
-	}
+	w.account.AddFor(w.borrower, -w.weight())
+	d.queue.Leave(w.ticket, o.Index > 0)
 	switch {
 	case w.caller == nil:
 		w.request.answer(w.slot, o)
@@ -120,6 +120,7 @@ func (d *delivery) finish(w *write, o outcome) {
 }
 
 func (d *delivery) deliver() {
+	d.queue.Serve()
 	for _, caller := range d.answered {
 		caller.Deliver()
 	}
@@ -137,7 +138,8 @@ func (d *delivery) fail(writes []write, err error) {
 func (d *delivery) dropAbandoned() {
 	askCallers := time.Since(d.Opened) > freshTime // that takes a lock for each
 	d.writes = slices.DeleteFunc(d.writes, func(w write) bool {
-		gone := w.request != nil && w.request.ctx.Err() != nil || askCallers && w.caller != nil && w.caller.Gone()
+		gone := w.request != nil && w.request.ctx.Err() != nil ||
+			(askCallers || w.waited > 0) && w.caller != nil && w.caller.Gone()
 		if gone {
 			d.finish(&w, failed(route.ErrUnknown))
 		}

@@ -50,7 +50,7 @@ func (h *hop) Propose(_ context.Context, commands []state.Command) (results []st
 func (h *hop) Forward(ctx context.Context, _ peer.Address, _ batch.Pace, payload Payload) ([]byte, error) {
 	call, sent := context.WithCancel(ctx)
 	defer sent()
-	return h.next.Serve(call, payload.AppendTo(nil))
+	return h.next.Serve(batch.WithWait(call, payload.Waited()), payload.AppendTo(nil))
 }
 
 func (h *hop) FetchReply(ctx context.Context, _ peer.Address, body []byte) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/swapline/swapline/internal/serve/fair"
 	"github.com/swapline/swapline/internal/wait"
 )
 
@@ -11,7 +12,7 @@ const (
 	// baseLimit, plus two election timeouts, is when a write's outcome becomes unknown.
 	baseLimit = 5 * time.Second
 	// windowTimeout leaves a write that gets into the window over half of that time to commit.
-	windowTimeout = 3 * time.Second
+	windowTimeout = fair.Deadline
 	// jobsLimit is how far jobs can put either off. It is enough to delete every key of a full store.
 	jobsLimit = 10 * time.Minute
 	// replyTimeout is how long the results of a forwarded batch wait for one whose reply is being read.
@@ -32,9 +33,6 @@ const (
 	// which only slow disks reach. It is under the time for which a read waits.
 	standingTime  = 25 * time.Millisecond
 	longestWindow = 400 * time.Millisecond
-	// linePoll is how often throttled writes look for room. One that has stood for lastingLine is no burst.
-	linePoll    = 2 * time.Millisecond
-	lastingLine = 3 * time.Second
 	// flushPoll is how often writes that wait for the flusher look again.
 	flushPoll = 2 * time.Millisecond
 	// quotaPoll is how often writes that wait for the quota do.

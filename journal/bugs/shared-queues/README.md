@@ -21,7 +21,9 @@
 | [health-watchers-hold-up-writes](health-watchers-hold-up-writes.md) | Watchers of gRPC's health service held up writes | fixed |
 | [repeats-tip-a-slow-leader](repeats-tip-a-slow-leader.md) | Repeated keep-alives tipped a slow leader over | fixed |
 | [slow-lists-get-a-bystander-refused](slow-lists-get-a-bystander-refused.md) | Slow lists got a bystander refused, and a starved replica blamed its readers | fixed |
-| [a-flood-on-slow-processors-slows-others](a-flood-on-slow-processors-slows-others.md) | On slow processors, one user's flood slows others fourfold | open |
+| [a-flood-on-slow-processors-slows-others](a-flood-on-slow-processors-slows-others.md) | On slow processors, one user's flood slows others fourfold | fixed |
+| [a-large-flood-earns-a-credit](a-large-flood-earns-a-credit.md) | A large flood slowed other users for its first seconds | fixed |
+| [a-write-is-refused-after-its-deadline](a-write-is-refused-after-its-deadline.md) | A write waited in three queues in turn, and was refused too late | fixed |
 | [slow-disks-cap-the-keep-alives](slow-disks-cap-the-keep-alives.md) | On slow disks, a large fleet lost its leases | fixed |
 | [keep-alives-outgrow-a-call](keep-alives-outgrow-a-call.md) | A batch of keep-alives could outgrow a call between replicas | fixed |
 | [polls-of-time-to-live-overwhelm-the-leader](polls-of-time-to-live-overwhelm-the-leader.md) | Polls of TimeToLive cost other clients their leases | fixed |

@@ -1,6 +1,6 @@
 # On slow processors, one user's flood slows others fourfold
 
-**Status:** open, as a [known issue](../../../docs/known-issues.md#on-slow-processors-one-users-flood-slows-others).
+**Status:** fixed.
 
 **Found by** [a model-run check of the promises](../../reviews/promise-check-version-4.md).
 
@@ -11,6 +11,8 @@ No request failed. That check's one run of 75 ms did not recur, and stays unexpl
 
 **Tried.** Allowing only 2 ms more than the probe's time. The case then passed three runs of three, but a load that the cluster can carry piled up after a stall (`TestALoadThatTheClusterCanCarryDoesNotPileUp`).
 
-**Left to try.** A probe with one write under way.
+**Fix.** [One queue for writes](../../decisions/load/one-queue-for-writes.md) has no probes. Its target comes from the time of a sync and a round trip, which a flood does not change, and its window falls to two writes.
 
-**Test.** `TestAFloodOnSlowProcessorsSparesOthers` is expected to fail.
+**Cost.** None that was measured: the flood gets more done than before.
+
+**Test.** `TestAFloodOnSlowProcessorsSparesOthers`, which was expected to fail. Another user's median write now takes 13 ms in the model, and 4 ms alone.

@@ -1,6 +1,6 @@
 # A load is no flood
 
-**Status:** current. It adds to the pardon of [containing a client](containing-a-client.md#a-load-is-no-flood).
+**Status:** replaced by [one queue for writes](one-queue-for-writes.md). It added to the pardon of [containing a client](containing-a-client.md#a-load-is-no-flood).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Containing a client
 
-**Status:** current.
+**Status:** replaced in part. Floods of writes now wait in [one queue](one-queue-for-writes.md).
 
 ## The problem
 

@@ -40,14 +40,21 @@ func (c *caller) Deliver()                          { c.delivered <- c.err }
 
 func start(p *Path) *caller {
 	c := &caller{delivered: make(chan error, 1)}
-	p.Start(batch.Prompt, p.opts.Memory.NewAccount(), storetest.Put(1), c)
+	p.Start(batch.Prompt, p.opts.Memory.NewAccount(), "", storetest.Put(1), c)
 	return c
 }
 
-func throttled(t *testing.T, propose func(state.Command) state.Result) (*Path, *valve) {
-	p, v := unshown((&hop{propose: propose}).path(t)), new(valve)
-	p.opts.Throttle = v
+func shutValve(p *Path) *valve {
+	v := new(valve)
 	v.shut.Store(true)
+	p.opts.Throttle = v
+	p.queue = p.newQueue()
+	return v
+}
+
+func throttled(t *testing.T, propose func(state.Command) state.Result) (*Path, *valve) {
+	p := unshown((&hop{propose: propose}).path(t))
+	v := shutValve(p)
 	t.Cleanup(func() {
 		storetest.Equal(t, "writes counted, and bytes held, afterwards", [3]int64{v.writes.Load(), p.unanswered.Load(), p.opts.Memory.Used()}, [3]int64{})
 	})

@@ -1,4 +1,4 @@
-package guard
+package fair
 
 import (
 	"fmt"
@@ -7,8 +7,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // offer sends a user's writes to the first replica at a rate, whatever the replies.
@@ -23,7 +21,7 @@ func (m *model) offer(user string, rate int, length time.Duration) (await func()
 			time.Sleep(time.Until(due))
 			all.Go(func() {
 				took[i] = time.Hour
-				if m.write(m.gates[0], user) == nil {
+				if m.write(m.queues[0], user) == nil {
 					took[i] = time.Since(due)
 				}
 			})
@@ -99,7 +97,7 @@ func TestAFloodFromASlowClientIsNoLoad(t *testing.T) {
 		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second / 6000) {
 			outstanding <- struct{}{}
 			flood.Go(func() {
-				_ = m.write(m.gates[0], "noisy") // it may be refused
+				_ = m.write(m.queues[0], "noisy") // it may be refused
 				<-outstanding
 			})
 		}
@@ -128,7 +126,7 @@ func besideARisingFlood(t *testing.T, length time.Duration, quitters int) (commi
 			time.Sleep(time.Second / writers)
 			flood.Go(func() {
 				for time.Now().Before(end) {
-					_ = m.write(m.gates[0], "noisy") // it may be refused
+					_ = m.write(m.queues[0], "noisy") // it may be refused
 				}
 			})
 		}
@@ -141,25 +139,24 @@ func besideARisingFlood(t *testing.T, length time.Duration, quitters int) (commi
 }
 
 // Promises: access-16.
-func TestAFloodThatHasEarnedACreditLosesIt(t *testing.T) {
+func TestAFloodThatRoseLikeALoadIsHeldBack(t *testing.T) {
 	if commits := besideARisingFlood(t, 14*time.Second, 0); commits > 5 {
 		t.Errorf("another user's median write took %.0f commits", commits)
 	}
 }
 
 // Promises: access-16.
-func TestAFloodThatShrinksOnceLosesItsCreditToo(t *testing.T) {
+func TestAFloodThatShrinksOnceIsHeldBackToo(t *testing.T) {
 	if commits := besideARisingFlood(t, 20*time.Second, 2000); commits > 5 {
 		t.Errorf("another user's median write took %.0f commits", commits)
 	}
 }
 
+// Promises: access-16.
 func TestALargeFloodSparesOthersFromItsStart(t *testing.T) {
-	var fault error
 	if commits := besideARisingFlood(t, 4*time.Second, 0); commits > 5 {
-		fault = fmt.Errorf("another user's median write took %.0f commits", commits)
+		t.Errorf("another user's median write took %.0f commits", commits)
 	}
-	knownbug.Fails(t, fault)
 }
 
 // Promises: access-16.
