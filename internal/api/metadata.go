@@ -10,6 +10,7 @@ import (
 
 	"github.com/swapline/swapline/internal/api/clients"
 	"github.com/swapline/swapline/internal/batch"
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/cluster/health"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/rpc"
@@ -27,6 +28,14 @@ func (s *server) credential(ctx context.Context) state.Credential {
 // credentialOf counts as a use of the call's token. A stream asks again for each request that it authorises.
 func (s *server) credentialOf(call *rpc.Stream) state.Credential {
 	token := tokenOf(call)
+	c := s.presented(call, token)
+	if token != "" && call.Metadata(clientwire.GuestHeader) != "" && s.replica.Version() >= compat.Seventh {
+		return c.AsGuest()
+	}
+	return c
+}
+
+func (s *server) presented(call *rpc.Stream, token string) state.Credential {
 	if c, isOutsider := s.outsiders.Credential(call, token); isOutsider {
 		return c
 	}

@@ -26,6 +26,14 @@ const RevisionHeader = "swapline-revision"
 // DisownsCertificate is the header of a JSON gateway. A replica that gets it takes no user from the certificate.
 const DisownsCertificate = "grpcgateway-accept"
 
+// GuestHeader marks a call whose caller has only a token, and came in by a proxy's certificate.
+// From cluster version 7, such a call gets [ErrGuest] if authentication is off in the state that would carry it out.
+const GuestHeader = "swapline-guest"
+
+// ErrGuest refuses a call with the [GuestHeader].
+var ErrGuest = status.Error(codes.PermissionDenied,
+	"swapline: authentication is off, so no token counts, and the proxy lends its certificate only on a Unix socket")
+
 // A Greeting is the request of [Greet].
 type Greeting struct {
 	// Discover asks for replicas, with those of Zone first.

@@ -15,9 +15,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -39,9 +37,6 @@ var passedHeaders = [...]string{
 	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey,
 }
-
-var errAuthOff = status.Error(codes.PermissionDenied,
-	"swapline: authentication is off, so no token counts, and the proxy lends its certificate only on a Unix socket")
 
 type door struct {
 	conn  *client.Conn
@@ -72,14 +67,16 @@ func (d *door) outgoing(ctx context.Context, incoming headers) context.Context {
 	}
 	if d.isGuest(ctx) {
 		outgoing[clientwire.DisownsCertificate] = []string{"application/grpc"}
+		outgoing[clientwire.GuestHeader] = []string{"1"}
 	}
 	return metadata.NewOutgoingContext(ctx, outgoing)
 }
 
 // admit returns why a request may not go on now, or nil. ctx is from [door.outgoing].
 //
-// A cluster with authentication off accepts any token, and the certificate is then all that guards it. So that is asked
-// for each request. It could still be turned off just afterwards, so a token must also have been seen to be genuine.
+// A cluster with authentication off accepts any token, and the certificate is then all that guards it. From cluster
+// version 7 the replicas refuse a guest themselves. For etcd and earlier versions, the proxy asks for each request.
+// Authentication could still be turned off just afterwards, so a token must also have been seen to be genuine.
 func (d *door) admit(ctx context.Context, method string, request proto.Message) error {
 	if !d.isGuest(ctx) || method == pb.Auth_Authenticate_FullMethodName {
 		return nil
@@ -123,7 +120,7 @@ func (d *door) remember(token [sha256.Size]byte) {
 func (d *door) requireAuth(ctx context.Context) error {
 	reply, err := pb.NewAuthClient(d.conn).AuthStatus(ctx, new(pb.AuthStatusRequest))
 	if err == nil && !reply.Enabled {
-		return errAuthOff
+		return clientwire.ErrGuest
 	}
 	return err
 }
@@ -166,7 +163,7 @@ func (d *door) awaitMajority(ctx context.Context) {
 func (d *door) watchOver(ctx context.Context, end context.CancelCauseFunc) {
 	for wait.Sleep(ctx, lookEvery) {
 		if d.seenOff(ctx) {
-			end(errAuthOff)
+			end(clientwire.ErrGuest)
 		}
 	}
 }
@@ -178,7 +175,7 @@ func (d *door) seenOff(ctx context.Context) bool {
 	if time.Since(d.looked) > lookEvery/2 {
 		ctx, cancel := context.WithTimeout(ctx, lookEvery)
 		defer cancel()
-		d.authOff = errors.Is(d.requireAuth(ctx), errAuthOff)
+		d.authOff = errors.Is(d.requireAuth(ctx), clientwire.ErrGuest)
 		d.looked = time.Now()
 	}
 	return d.authOff

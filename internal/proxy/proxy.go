@@ -241,7 +241,8 @@ func (p proxy) passRequest(
 	defer release()
 	if asksForKeys(request) {
 		err := p.door.admit(ctx, method, request)
-		if err != nil && isLasting(method) && !errors.Is(err, errAuthOff) { // any other code would end its watches for good
+		if err != nil && isLasting(method) && !errors.Is(err, clientwire.ErrGuest) {
+			// Any other code would end its watches for good.
 			return status.Error(codes.Unavailable, status.Convert(err).Message())
 		} else if err != nil {
 			return err

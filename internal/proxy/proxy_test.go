@@ -35,6 +35,11 @@ func start(t *testing.T, mutualTLS bool) fixture {
 }
 
 func startBefore(t *testing.T, c *cluster.Cluster, mutualTLS bool) fixture {
+	config := client.Config{Endpoints: c.Endpoints(), TLS: c.ClientTLS(), Logger: slog.New(slog.DiscardHandler)}
+	return serve(t, config, mutualTLS)
+}
+
+func serve(t *testing.T, config client.Config, lends bool) fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	dir, err := os.MkdirTemp("", "proxy") // a socket's path is short
 	f := fixture{t: t, ctx: ctx, socket: filepath.Join(dir, "s")}
@@ -46,8 +51,7 @@ func startBefore(t *testing.T, c *cluster.Cluster, mutualTLS bool) fixture {
 	f.tcpAddress = tcp.Addr().String()
 	var serving sync.WaitGroup
 	serving.Go(func() {
-		config := client.Config{Endpoints: c.Endpoints(), TLS: c.ClientTLS(), Logger: slog.New(slog.DiscardHandler)}
-		if err := proxy.Serve(ctx, config, mutualTLS, local, tcp); err != nil {
+		if err := proxy.Serve(ctx, config, lends, local, tcp); err != nil {
 			t.Error(err)
 		}
 	})

@@ -13,13 +13,17 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swapline/swapline/internal/clientwire"
 	"github.com/swapline/swapline/internal/state/auth"
 	"github.com/swapline/swapline/internal/state/quota"
 	"github.com/swapline/swapline/internal/state/schema"
 	"github.com/swapline/swapline/internal/storage/backend"
 )
 
-var denials = []error{rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrGRPCUserNotFound}
+var denials = []error{
+	rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty,
+	rpctypes.ErrGRPCUserNotFound, clientwire.ErrGuest,
+}
 
 // Denies reports whether err refuses a caller for who they are.
 func Denies(err error) bool {

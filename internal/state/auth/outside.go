@@ -42,7 +42,7 @@ func (c Credential) UnlessBlocked(uri Credential) Credential {
 
 // otherName returns the URI that [Credential.UnlessBlocked] has added, or "".
 func (c Credential) otherName() string {
-	if c.CommonName == "" || !isOutside(c.Token) {
+	if c.CommonName == "" || !isOutside(c.Token) || c.IsGuest() {
 		return ""
 	}
 	return c.Token[len(outsidePrefix):]

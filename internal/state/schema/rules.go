@@ -76,6 +76,8 @@ type Rules struct {
 
 	// BoundedDifferences: a difference from a base holds a share of its value, however little has changed.
 	BoundedDifferences bool
+	// Guests: a caller that a proxy has marked is refused while authentication is off.
+	Guests bool
 }
 
 // RulesOf returns the rules by which the entry after r's last applies.
@@ -114,5 +116,6 @@ func RulesOf(r backend.Reader) (Rules, error) {
 		Replacements:    version >= compat.Sixth,
 
 		BoundedDifferences: version >= compat.Seventh,
+		Guests:             version >= compat.Seventh,
 	}, nil
 }

@@ -10,6 +10,6 @@
 
 **Fix.** It asks before each call and each create, once the request has arrived. A token must also have passed at a replica while authentication was on. Open streams end within 2 s of that being turned off.
 
-**Cost, and what lost.** One more round trip for each call on the TCP port of a proxy with a certificate. A user with a genuine token can still have a request on its way at the moment when authentication is turned off. Closing that needs a flag on the credential in the log, and was not built.
+**Cost, and what lost.** One more round trip for each call on the TCP port of a proxy with a certificate. A request that was on its way when authentication was turned off [still passed](request-on-its-way-has-every-right.md).
 
 **Test.** `TestTurningAuthenticationOffLendsNobodyTheCertificate` failed without the fix.
