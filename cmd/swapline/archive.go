@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -42,6 +43,13 @@ func (c *snapshotRestoreCommand) restoreArchive(ctx context.Context, dataDir str
 		if target, err = archive.ParseTarget(*c.Until); err != nil {
 			return fmt.Errorf("--until: %w", err)
 		}
+	}
+	if c.Cluster != nil {
+		cluster, err := strconv.ParseUint(*c.Cluster, 16, 64)
+		if err != nil || cluster == 0 {
+			return fmt.Errorf("--cluster: %q is no ID as `swapline snapshot status` prints them", *c.Cluster)
+		}
+		target = target.In(cluster)
 	}
 	source, release, err := c.openArchive(c.File)
 	if err != nil {

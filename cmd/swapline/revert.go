@@ -55,12 +55,20 @@ func parseWhen(text string) (int64, admin.Moment, error) {
 // clockSlack is how far a replica's clock may be from this machine's. A time is only met to a second anyway.
 const clockSlack = time.Second
 
+var errUnsteadyTimes = errors.New("that replica runs release 6, whose times are wrong if any member's clock " +
+	"has been set: give only upgraded replicas in --endpoints, or give a revision")
+
 // findRevision refuses a time that the replica would read by a clock which disagrees with this machine's.
 func findRevision(ctx context.Context, c rootClient, moment admin.Moment) (admin.RevisionSample, error) {
 	asked := time.Now()
 	found, err := ask(ctx, c, admin.RevisionAt, moment)
-	if err != nil || moment.Time.IsZero() {
+	switch {
+	case err != nil:
 		return found, err
+	case found.Clock.IsZero():
+		return found, errUnsteadyTimes
+	case moment.Time.IsZero():
+		return found, nil
 	}
 	return found, requireSameClock(found.Clock, asked, time.Now())
 }

@@ -71,6 +71,7 @@ type snapshotRestoreCommand struct {
 	beforeTheCut
 	archiveReader
 	Until         *string `placeholder:"POINT" help:"For an archive: a revision, a time such as 2027-01-06T15:04:05Z, or the name of the last file to restore (default: its newest point)."`
+	Cluster       *string `placeholder:"ID" help:"For an archive that several clusters have shipped to: whose data."`
 	BumpRevision  uint64  `placeholder:"N" xor:"revision" help:"Raise the revision by at least N. Needs --mark-compacted."`
 	MarkCompacted bool    `help:"Compact at the raised revision, so that clients' watches end and their caches reload."`
 	AheadOfClock  bool    `help:"Let --bump-revision pass the time in microseconds. Each later restore then needs a bump above this cluster's revisions."`
@@ -101,7 +102,7 @@ func (c *snapshotRestoreCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(os.Stderr, "The data has cluster version %d and no hold, so voters of this build start at version %d. "+
 			"To keep the way back open, restore and start with the earlier release.\n", version, compat.Newest)
 	}
-	if c.isArchive() || c.Until != nil {
+	if c.isArchive() || c.Until != nil || c.Cluster != nil {
 		return c.restoreArchive(ctx, dataDir, opts)
 	}
 	mark, err := backup.Restore(ctx, c.File, dataDir, opts)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"filippo.io/age"
@@ -34,6 +35,8 @@ type Source struct {
 	dir string
 	// listed is set once the storage has answered. Until then a failure is more likely a wrong flag than an outage.
 	listed bool
+	// names are those of the last listing, sorted.
+	names []string
 }
 
 // Source reads with private keys, and keeps the bases that it has fetched in a new directory under scratch.
@@ -55,7 +58,7 @@ func (s *Source) Names(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	s.listed = true
+	s.listed, s.names = true, slices.Sorted(slices.Values(names))
 	return names, nil
 }
 
@@ -100,8 +103,22 @@ func (s *Source) Release(name string) {
 	_ = os.Remove(filepath.Join(s.dir, name)) // or else Close does
 }
 
-// fetch has take read a file. It tells a file that is missing or damaged from every other failure.
+// fetch has take read a file, or its second copy if no key opens the first.
 func (s *Source) fetch(ctx context.Context, name string, take func(plain io.Reader) error) error {
+	err := s.fetchObject(ctx, name, take)
+	if second := archive.SecondCopy(name); errors.Is(err, archive.ErrLocked) && s.has(second) {
+		return s.fetchObject(ctx, second, take)
+	}
+	return err
+}
+
+func (s *Source) has(name string) bool {
+	_, found := slices.BinarySearch(s.names, name)
+	return found
+}
+
+// fetchObject tells a file that is missing or damaged from every other failure.
+func (s *Source) fetchObject(ctx context.Context, name string, take func(plain io.Reader) error) error {
 	object := &download{ctx: ctx, source: s, name: name, moved: time.Now()}
 	defer object.disconnect()
 	plain, err := age.Decrypt(object, s.keys...)

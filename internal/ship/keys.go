@@ -33,7 +33,7 @@ func keysName(keys []age.Recipient) string {
 }
 
 // claim fails if the bucket's names are of another cluster or of other keys. Otherwise it adds those that say
-// whose the prefix is. One that has none, as release 6 left it, is taken to have these keys.
+// whose the prefix is. For files that release 6 left, [Shipper.vouch] names the keys later.
 func (s *Shipper) claim(ctx context.Context, found *archive.Copy, names []string) error {
 	tenure, err := found.Claim(ctx, s.From)
 	if err != nil {
@@ -43,13 +43,21 @@ func (s *Shipper) claim(ctx context.Context, found *archive.Copy, names []string
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, keysPrefix) && name != keys }) {
 		return errOtherKeys
 	}
-	for _, name := range []string{keys, tenure.Claim} {
+	wanted := []string{tenure.Claim}
+	known := slices.Contains(names, keys) || found.Empty() || s.keysNamed.Load()
+	if known {
+		wanted = []string{keys, tenure.Claim}
+	}
+	for _, name := range wanted {
 		if slices.Contains(names, name) {
 			continue
 		}
 		if err := s.To.Put(ctx, name, strings.NewReader(""), 0, s.Keys); err != nil {
 			return err
 		}
+	}
+	if known {
+		s.keysNamed.Store(true)
 	}
 	if tenure.Shared != nil {
 		s.failures.Inc()

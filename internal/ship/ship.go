@@ -81,6 +81,10 @@ type Shipper struct {
 	background sync.WaitGroup
 	pruning    atomic.Bool
 
+	// keysNamed is set once the bucket says that it has these keys. The rest is for the time before: see inherited.go.
+	keysNamed, vouching atomic.Bool
+	vouched             sync.Map // the names that this process has sent
+
 	// The rest belongs to Run.
 	copy     *archive.Copy
 	ages     archive.Ages
@@ -169,7 +173,11 @@ func (s *Shipper) catchUp(ctx context.Context) error {
 		}
 		s.head = backlog.Head
 	}
-	s.count(s.copy.Complete(backlog))
+	if s.keysNamed.Load() {
+		s.count(s.copy.Complete(backlog))
+	} else {
+		s.vouch(ctx, backlog)
+	}
 	return nil
 }
 
@@ -185,7 +193,9 @@ func (s *Shipper) count(complete time.Time) {
 	}
 }
 
-func (s *Shipper) send(ctx context.Context, name string) error {
+func (s *Shipper) send(ctx context.Context, name string) error { return s.sendAs(ctx, name, name) }
+
+func (s *Shipper) sendAs(ctx context.Context, name, object string) error {
 	file, err := os.Open(filepath.Join(string(s.From), name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s was pruned before it could be shipped, so the bucket has a gap", name)
@@ -198,10 +208,13 @@ func (s *Shipper) send(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := s.To.Put(ctx, name, file, info.Size(), s.Keys); err != nil {
+	if err := s.To.Put(ctx, object, file, info.Size(), s.Keys); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	s.sent.Add(float64(info.Size()))
+	if !s.keysNamed.Load() {
+		s.vouched.Store(name, true)
+	}
 	return nil
 }
 

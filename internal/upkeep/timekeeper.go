@@ -7,6 +7,10 @@ import (
 	"github.com/swapline/swapline/internal/node/store"
 )
 
+// steadyMark ends a timeline whose ages were counted on the monotonic clock. Release 6 passes over it, and sends none:
+// its ages are wrong if its wall clock has been set, and nothing shows that.
+const steadyMark = 1
+
 // A Timekeeper keeps a member's [Timeline], and consults the other members'.
 type Timekeeper struct {
 	Store *store.Store
@@ -33,13 +37,22 @@ func (k *Timekeeper) Note(ctx context.Context) {
 	k.timeline.Note(time.Now(), mark.Revision, mark.Floor)
 	if !k.inherited {
 		k.inherited = true
-		k.AskOthers(ctx, k.timeline.Merge)
+		k.consult(ctx, &k.timeline)
 	}
 }
 
 // Serve gives a peer this member's timeline.
 func (k *Timekeeper) Serve(context.Context, []byte) ([]byte, error) {
-	return k.timeline.Encode(time.Now()), nil
+	return append(k.timeline.Encode(time.Now()), steadyMark), nil
+}
+
+// consult adds the other members' points to a timeline.
+func (k *Timekeeper) consult(ctx context.Context, into *Timeline) {
+	k.AskOthers(ctx, func(at time.Time, reply []byte) {
+		if marked := len(reply)%pointBytes == 1; marked {
+			into.Merge(at, reply)
+		}
+	})
 }
 
 // RevisionAt is [Timeline.At] for all that the members know between them.
@@ -47,6 +60,6 @@ func (k *Timekeeper) RevisionAt(ctx context.Context, when time.Time) (seen time.
 	var all Timeline
 	now := time.Now()
 	all.Merge(now, k.timeline.Encode(now))
-	k.AskOthers(ctx, all.Merge)
+	k.consult(ctx, &all)
 	return all.At(when)
 }

@@ -121,7 +121,8 @@ func (t *Timeline) At(when time.Time) (seen time.Time, revision int64, _ error) 
 		return seen, 0, status.Error(codes.FailedPrecondition, "swapline: no member has noted the time of any revision yet")
 	case next == 0:
 		return seen, 0, status.Errorf(codes.FailedPrecondition,
-			"swapline: revisions have known times only since %s, at revision %d: earlier history was compacted, or every member has stopped since",
+			"swapline: revisions have known times only since %s, at revision %d: earlier history was compacted, "+
+				"or every member has stopped or run release 6 since",
 			text(t.points[0]), t.points[0].revision)
 	}
 	before := t.points[next-1]

@@ -72,4 +72,5 @@ task: ""
 restore:
   bucket: "" # to restore from, at archive.endpoint (default: archive.bucket)
   until: "" # a revision or a time
+  cluster: "" # its ID in quotes, if several clusters have shipped to the bucket
   secret: swapline-restore # has backup.key

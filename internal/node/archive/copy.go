@@ -12,6 +12,9 @@ import (
 // HeadName is the one file that changes.
 const HeadName = headName
 
+// SecondCopy names a file that a place has once more, because the first may be encrypted to other keys.
+func SecondCopy(name string) string { return name + ".again" }
+
 // A Copy is the files that another place has of an archive.
 type Copy struct {
 	has map[string]bool
@@ -29,6 +32,9 @@ func NewCopy(names []string) *Copy {
 	}
 	return c
 }
+
+// Empty reports whether the place has no file of an archive.
+func (c *Copy) Empty() bool { return len(c.recent) == 0 }
 
 // Add notes a file that has arrived.
 func (c *Copy) Add(name string) {
@@ -71,17 +77,33 @@ func (c *Copy) Lacks(ctx context.Context, dir Dir) (b Backlog, err error) {
 // Complete returns a time by which every acknowledged write can be restored from the copy, going by a backlog's head.
 // It is zero unless the copy has a base, and all the changes from there up to that head.
 func (c *Copy) Complete(b Backlog) time.Time {
+	if c.chainTo(b) == nil {
+		return time.Time{}
+	}
+	return b.head.complete
+}
+
+// Needs returns the names of that base and those changes, or none.
+func (c *Copy) Needs(b Backlog) (names []string) {
+	for _, f := range c.chainTo(b) {
+		names = append(names, f.name())
+	}
+	return names
+}
+
+// chainTo also forgets the files before the chain that it returns.
+func (c *Copy) chainTo(b Backlog) chain {
 	c.recent.sort()
 	ofEra := c.recent.without(func(f file) bool { return !f.sameEra(b.head.newest) })
 	links, reaches := ofEra.cover(Target{last: b.head.newest})
 	if !reaches {
-		return time.Time{}
+		return nil
 	}
 	base := links[0]
 	c.recent = c.recent.without(func(f file) bool {
 		return f.predates(base) || f.sameEra(base) && f.end.Index < base.end.Index
 	})
-	return b.head.complete
+	return links
 }
 
 // Expired returns the files that no restore from the copy within the retention needs, oldest first. It spares those
@@ -105,9 +127,13 @@ func (c *Copy) Expired(ctx context.Context, dir Dir, retention time.Duration, ag
 	both := catalogOf(append(slices.DeleteFunc(slices.Collect(maps.Keys(c.has)), isLocal), local...))
 	arrived := func(base file) bool { return c.has[base.name()] }
 	for _, f := range ages.expired(both, horizon{retention, time.Now(), h.newest}, arrived) {
-		if !isLocal(f.name()) {
-			expired = append(expired, f.name())
+		if isLocal(f.name()) {
+			continue
 		}
+		if second := SecondCopy(f.name()); c.has[second] {
+			expired = append(expired, second)
+		}
+		expired = append(expired, f.name())
 	}
 	return expired, nil
 }

@@ -29,6 +29,8 @@ type Target struct {
 	through file
 	// last has the era and the end of the newest point, once those are known. Its time is that of the last file of changes.
 	last file
+	// cluster is the one that the operator has named, or zero.
+	cluster uint64
 }
 
 // ParseTarget reads a revision, a time with its zone, or the name of an archive's file.
@@ -135,6 +137,7 @@ type reading struct {
 	held    file
 	holding sync.Mutex
 	files   catalog
+	claims  []claim
 	// faults has an entry for each file that has been read, which is nil if the file is intact.
 	faults map[file]error
 	// outlines has one for each intact file.
@@ -160,7 +163,7 @@ func read(ctx context.Context, giveUp context.CancelCauseFunc, from Source, prog
 	if err != nil {
 		return nil, err
 	}
-	r.files = catalogOf(names)
+	r.files, r.claims = catalogOf(names), claimsIn(slices.Values(names))
 	if len(r.files) == 0 {
 		return nil, errors.New("it has no file of an archive")
 	}
@@ -237,6 +240,11 @@ func (r *reading) newest() Target {
 
 // requireClear refuses a target that could mean another point than the chain's.
 func (r *reading) requireClear(ctx context.Context, t Target, links chain) error {
+	if t.through.kind == "" { // a file's name has its cluster
+		if err := r.requireNoNewcomer(links[0]); err != nil {
+			return err
+		}
+	}
 	dir, local := r.source.(Dir)
 	if t == (Target{}) && !r.head.current() {
 		return r.offer("it was not complete within the last minute, so it may be a copy that lacks later files", links)
@@ -251,7 +259,7 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 			other[0].eraID(), links[0].eraID(), t, links[0].owner, links[0].era)
 	}
 	if !t.time.IsZero() {
-		if err := r.files.requireOneState(t.time, links); err != nil {
+		if err := r.requireOneState(ctx, t.time, links); err != nil {
 			return err
 		}
 	}
@@ -265,6 +273,14 @@ func (r *reading) requireClear(ctx context.Context, t Target, links chain) error
 	return r.requireOneHistory(ctx, t, links.last())
 }
 
+// requireOneState is [catalog.requireOneState], and also reads the files whose names may hide a step of the clock.
+func (r *reading) requireOneState(ctx context.Context, when time.Time, links chain) error {
+	if err := r.files.requireOneState(when, links); err != nil {
+		return err
+	}
+	return r.requireNoHiddenStep(ctx, links[0].eraID(), when)
+}
+
 // rivalsOf returns the files of the eras that may have another history than a base.
 // Two replicas that archive one cluster have the same, unless their files show otherwise.
 func (c catalog) rivalsOf(base file) catalog {
@@ -274,6 +290,9 @@ func (c catalog) rivalsOf(base file) catalog {
 // offer names a chain's end by its time, or by its file if the time would mean another point: entries can
 // arrive after the last time at which the replica was known to be current. It adds the revision, which may be far older than the last entry.
 func (r *reading) offer(problem string, nearest chain) error {
+	if err := r.requireNoNewcomer(nearest[0]); err != nil {
+		return fmt.Errorf("%s. Also, %w", problem, err)
+	}
 	end := nearest.end()
 	whole, byRevision := Target{time: end.Time}, Target{revision: end.Revision}
 	if links, reaches := r.intact().cover(whole); !reaches || links.last() != nearest.last() ||

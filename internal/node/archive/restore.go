@@ -43,8 +43,13 @@ func Restore(
 		for _, f := range p.files {
 			opts.SeenRevision = max(opts.SeenRevision, f.end.Revision)
 		}
+		if t.cluster != 0 {
+			if err := p.keepTo(t.cluster); err != nil {
+				return err
+			}
+		}
 		for {
-			if err := p.choose(ctx, t); err != nil {
+			if err := p.choose(ctx, t.In(0)); err != nil {
 				return err
 			}
 			progress.begin("copying the base", 0)

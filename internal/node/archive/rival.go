@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -32,8 +33,10 @@ type claim struct {
 
 func (c claim) name() string { return fmt.Sprintf(claimFormat, c.turn, c.cluster, c.began.UnixMilli()) }
 
-func (c *Copy) claims() (all []claim) {
-	for name := range c.has {
+func (c *Copy) claims() []claim { return claimsIn(maps.Keys(c.has)) }
+
+func claimsIn(names iter.Seq[string]) (all []claim) {
+	for name := range names {
 		if !strings.HasPrefix(name, claimPrefix) {
 			continue
 		}

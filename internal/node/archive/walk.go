@@ -73,7 +73,7 @@ func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
 	if err != nil {
 		return walked, fmt.Errorf("cannot read %s: %w", w.Source, err)
 	}
-	if err := w.requireClearTimes(r.files); err != nil {
+	if err := w.requireClearTimes(ctx, r); err != nil {
 		return walked, fmt.Errorf("cannot search %s: %w", w.Source, err)
 	}
 	reached, bases := map[eraID]uint64{}, r.files.bases()
@@ -103,11 +103,11 @@ func (w *Walk) Run(ctx context.Context) (walked Walked, _ error) {
 	return walked, nil
 }
 
-// requireClearTimes refuses the times that a restore does.
-func (w *Walk) requireClearTimes(files catalog) error {
+// requireClearTimes refuses the times that name no single state.
+func (w *Walk) requireClearTimes(ctx context.Context, r *reading) error {
 	for _, when := range w.Times {
-		if links, reaches := files.cover(Target{time: when}); reaches {
-			if err := files.requireOneState(when, links); err != nil {
+		if links, reaches := r.files.cover(Target{time: when}); reaches {
+			if err := r.requireOneState(ctx, when, links); err != nil {
 				return err
 			}
 		}

@@ -41,3 +41,6 @@ In each, something stood in for the state that did not fix it: a key's absence, 
 | [cut-off-archivers-base](cut-off-archivers-base.md) | An archiver that was cut off dated an old base as new | fixed |
 | [revert-to-a-time-in-an-outage](revert-to-a-time-in-an-outage.md) | `revert` to a time in an outage undid earlier writes | fixed |
 | [backup-from-before-the-hold](backup-from-before-the-hold.md) | The upgrade's own backup restored without the hold | fixed |
+| [rehearsal-passes-for-a-successor](rehearsal-passes-for-a-successor.md) | A rehearsal that shipped in production's silence was restored as its successor | fixed in part |
+| [keys-change-at-the-upgrade](keys-change-at-the-upgrade.md) | The shipping lag covered files that release 6 had encrypted to another key | fixed |
+| [release-6s-clock-shifts-times](release-6s-clock-shifts-times.md) | A clock that was set on release 6 still shifted this build's times | fixed |

@@ -22,7 +22,7 @@ And a directory that was rolled back at a restore gave the new cluster a lower e
 | Date files by the monotonic clock from the start | A process that starts before NTP has set the clock would be wrong for good |
 | Take the last point that is dated before the time | Right if the clock was ahead, but gives later writes if it was behind. The files look the same |
 
-**What is left.** A clock that is wrong and is never set back dates files wrongly, and nothing in the archive shows that. Files that release 6 dated ahead show the step only once this build has written one after them.
+**What is left.** A clock that is wrong and is never set back dates files wrongly, and nothing in the archive shows that. Files that release 6 dated ahead [show the step only in their points](release-6s-clock-shifts-times.md).
 
 **Cost.** After a step of an hour, an hour of times needs a revision or a file's name. Release 6 takes a step back in the names for a gap.
 

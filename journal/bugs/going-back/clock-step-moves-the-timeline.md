@@ -10,7 +10,7 @@
 
 **Fix.** Points count on the monotonic clock. The one wall clock that is left is that of the replica which is asked. It now reports its reading, and the command refuses a time if that is over a second from its own machine's.
 
-**What is left.** A member on release 6 still gives wrong ages during an upgrade.
+**What is left.** A member on release 6 still gives wrong ages, so [those are not used](release-6s-clock-shifts-times.md).
 
 **Cost.** None.
 

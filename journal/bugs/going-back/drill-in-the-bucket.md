@@ -17,7 +17,7 @@ The second try refused a holder that had no files from its successor's start. Th
 
 **Options that lost.** To refuse only while the other cluster is active would let a rehearsal take over just when production is lost. To refuse any other cluster's files would stop the shipping after every real restore.
 
-**What is left.** The shipper reads only names, so it goes by their dates. A rehearsal that starts while production's shipper is down is taken for its successor until that returns.
+**What is left.** The shipper reads only names, so it goes by their dates. A rehearsal that starts while production's shipper is down is taken for its successor until that returns, so [a restore asks](rehearsal-passes-for-a-successor.md).
 
 **Cost.** A cluster with a new directory waits until the last one's files are a minute old.
 

@@ -12,7 +12,7 @@
 
 **Options that lost.** To send the newest base and its changes again would overwrite sound files under a key that may be a mistake. To refuse `//` would stop a storage that keeps it.
 
-**What is left.** Release 6 left no fingerprint, and age hides a file's recipients. So this build's first shipper takes its keys for the prefix's.
+**What is left.** Release 6 left no fingerprint, and age hides a file's recipients. So this build's first shipper [sends the newest files again](keys-change-at-the-upgrade.md).
 
 **Not a bug.** Files of an earlier directory ID are never pruned. That is promised, since they may be another archive's only copy. The manual says when to delete them.
 

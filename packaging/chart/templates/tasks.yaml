@@ -47,6 +47,9 @@ spec:
             {{- include "swapline.bucketFlags" $ | nindent 12 }}
             - --decrypt-with=/etc/restore/backup.key
             - {{ printf "--until=%s" (include "swapline.text" $.Values.restore.until) | quote }}
+            {{- with $.Values.restore.cluster }}
+            - --cluster={{ . }}
+            {{- end }}
             - --scratch=/var/lib/swapline
             - --name={{ $voter }}
           {{- else }}
