@@ -78,7 +78,7 @@ func describeRoles(report region.Report) string {
 func printRegions(report region.Report) error {
 	if takeover, _ := report.LastTakeover(); takeover.Kept != 0 {
 		fmt.Printf("At %s, %s was promoted by force. It kept every write up to revision %d, and any later one may be lost.\n",
-			time.UnixMicro(takeover.At).UTC().Format(time.RFC3339), takeover.Region, takeover.Kept)
+			takeover.Time().UTC().Format(time.RFC3339), takeover.Region, takeover.Kept)
 	}
 	switch {
 	case report.Standby.Name == "":

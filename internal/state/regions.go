@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/json"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -48,6 +49,9 @@ type Takeover struct {
 	// Kept is the last revision of Cluster that the new one has. It is zero until the founding.
 	Kept int64 `json:"kept,omitempty"`
 }
+
+// Time returns At. A replica that heard of the takeover on release 6 may have stored that with a minus sign.
+func (t Takeover) Time() time.Time { return time.UnixMicro(max(t.At, -t.At)) }
 
 // LastTakeover returns the newest one, if there is any.
 func (r Regions) LastTakeover() (_ Takeover, found bool) {

@@ -103,6 +103,9 @@ func (a *Agent) serveCard(ctx context.Context, _ peer.Identity, body []byte) ([]
 			return nil, err
 		}
 	}
+	if url, ok := strings.CutPrefix(string(body), askBackAt); ok && lists(own.Regions.Standby.Replicas, []string{url}) {
+		own.Regions = backdated(own.Regions)
+	}
 	return encodeCard(own)
 }
 

@@ -49,10 +49,20 @@ func kinOf(c card, id datadir.Identity) kin {
 // sinceParting returns the takeovers of each record that follow those which both have.
 func sinceParting(a, b state.Regions) (ofA, ofB []state.Takeover) {
 	ofA, ofB = a.Takeovers, b.Takeovers
-	for len(ofA) > 0 && len(ofB) > 0 && sameOrder(ofA[0], ofB[0]) && ofA[0].At == ofB[0].At {
+	for len(ofA) > 0 && len(ofB) > 0 && sameOrder(ofA[0], ofB[0]) && ofA[0].Time().Equal(ofB[0].Time()) {
 		ofA, ofB = ofA[1:], ofB[1:]
 	}
 	return ofA, ofB
+}
+
+// backdated returns a record as a member in the other region is shown it. That may be of a rival on release 6, which
+// steps down for any promotion with a later time than its own. It still does so for one that has replaced it.
+func backdated(r state.Regions) state.Regions {
+	r.Takeovers = slices.Clone(r.Takeovers)
+	if last := len(r.Takeovers) - 1; last >= 0 {
+		r.Takeovers[last].At = -r.Takeovers[last].Time().UnixMicro()
+	}
+	return r
 }
 
 // sameOrder reports whether both promote one region in the place of one cluster.

@@ -79,7 +79,8 @@ func unpackRegions(r *regionpb.Regions) state.Regions {
 		return state.Region{Name: r.GetName(), Replicas: memberpb.ToState(r.GetReplicas())}
 	}
 	takeover := func(t *regionpb.Takeover) state.Takeover {
-		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: t.AtUnixMicros, Kept: t.Kept, PeerURLs: t.PeerUrls}
+		at := max(t.AtUnixMicros, -t.AtUnixMicros) // it may be backdated
+		return state.Takeover{Cluster: t.Cluster, Region: t.Region, At: at, Kept: t.Kept, PeerURLs: t.PeerUrls}
 	}
 	return state.Regions{
 		Serial: r.GetSerial(), Primary: region(r.GetPrimary()), Standby: region(r.GetStandby()), Switching: r.GetSwitching(), Takeovers: convert(r.GetTakeovers(), takeover),

@@ -17,4 +17,4 @@
 **Tests.** `TestTwoForcedRegionsStopUntilAnOperatorChoosesEither` (sim) failed without the fix. `TestOfTwoClustersAtMostOneYieldsAndNoClockDecides` and the simulator's split in a switch replace checks that required the later to stand.
 
 **A model-run test of the fix** left the later region on release 6. That one served on, and after the other was chosen, both did. So a member now also tells its rival to stop, with the notice that release 6 takes from another cluster of its store, and asks it for its lineage.
-That covers a region which cannot dial the other too. The story "only one can dial" failed without it. A region on release 6 whose order was the earlier still steps down by the clock, and one on release 5 takes no such notice.
+That covers a region which cannot dial the other too. The story "only one can dial" failed without it. A region on release 6 whose order was the earlier [needed another fix](release-6-steps-down-by-the-clock.md), and one on release 5 takes no such notice.
