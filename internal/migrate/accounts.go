@@ -39,6 +39,9 @@ type accountCopier struct {
 	mu sync.Mutex
 	// deleted has the stamp at which each user went, of those that a snapshot under way may still have.
 	deleted map[string]uint64
+	// tally is under mu. passwordsSent counts the changes of passwords through this leader that it has yet to be given.
+	tally         tally
+	passwordsSent atomic.Int64
 }
 
 func newAccountCopier(m *mirror) *accountCopier {
@@ -55,11 +58,11 @@ func (a *accountCopier) copyPermissions(ctx context.Context) error {
 	a.seenStamp.Store(stamp)
 	ctx, cancel := context.WithTimeout(ctx, permissionsLimit)
 	defer cancel()
-	theirs, _, err := a.etcd.Rights(ctx)
+	theirs, exact, err := a.etcd.Rights(ctx)
 	if err != nil {
 		return err
 	}
-	return a.storeAccounts(ctx, theirs, false)
+	return a.storeListing(ctx, theirs, exact)
 }
 
 // awaitCopy returns nil once the mirror has every change of users and roles that etcd made before the call.
@@ -107,42 +110,65 @@ func (a *accountCopier) storeAccountsOf(ctx context.Context, s snapshot, doubts 
 	if err != nil {
 		return err
 	}
-	if err := a.storeAccounts(ctx, theirs, true); err != nil {
+	if err := a.storeWhole(ctx, theirs); err != nil {
 		return err
 	}
 	a.copiedAfter.Store(doubts)
 	return nil
 }
 
-// storeAccounts gives the mirror etcd's users and roles, unless it has newer ones. They are whole if they come from a snapshot.
-func (a *accountCopier) storeAccounts(ctx context.Context, theirs auth.Accounts, whole bool) error {
+// storeListing gives the mirror what etcd's API shows of its users and roles, unless it has newer ones.
+func (a *accountCopier) storeListing(ctx context.Context, theirs auth.Accounts, exact bool) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	own, err := a.ownAccounts()
 	stamp := etcd.StampOf(theirs)
-	switch older := stamp < etcd.StampOf(own.Accounts); {
-	case err != nil, older && !whole:
+	if err != nil || stamp < etcd.StampOf(own.Accounts) {
 		return err
-	case older:
+	}
+	own.complete(theirs)
+	mayHide, err := a.mayHidePassword(own, theirs, exact)
+	if err != nil {
+		return err
+	}
+	if stamp > etcd.StampOf(own.Accounts) || !mayHide { // or else it is listed again only to see whether it stays
+		if err := a.adopt(ctx, own, theirs); err != nil {
+			return err
+		}
+	}
+	if mayHide {
+		return nil
+	}
+	return a.update(ctx, func(r *state.Migration) error { r.Rights = stamp; return nil })
+}
+
+// storeWhole is storeListing for the users and roles of a snapshot.
+func (a *accountCopier) storeWhole(ctx context.Context, theirs auth.Accounts) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own, err := a.ownAccounts()
+	stamp := etcd.StampOf(theirs)
+	if err != nil {
+		return err
+	} else if stamp < etcd.StampOf(own.Accounts) {
 		return a.storePasswords(ctx, own, theirs)
 	}
+	a.passwordsSent.Store(0)
+	a.tally = tally{listed: stamp}
+	if err := a.adopt(ctx, own, theirs); err != nil {
+		return err
+	}
+	return a.update(ctx, func(r *state.Migration) error { r.Rights, r.Passwords = stamp, stamp; return nil })
+}
+
+// adopt is replace for accounts that may turn authentication on. It needs a.mu.
+func (a *accountCopier) adopt(ctx context.Context, own roster, theirs auth.Accounts) error {
 	if theirs.Enabled && !own.Enabled {
 		if err := a.opts.MayEnableAuth(ctx); err != nil { // to go on would lend root's permissions to anyone
 			return cmp.Or(a.recopy(ctx), err)
 		}
 	}
-	if !whole {
-		own.complete(theirs)
-	}
-	if err := a.replace(ctx, own, theirs); err != nil {
-		return err
-	}
-	return a.update(ctx, func(r *state.Migration) error {
-		if r.Rights = stamp; whole {
-			r.Passwords = stamp
-		}
-		return nil
-	})
+	return a.replace(ctx, own, theirs)
 }
 
 // storePasswords takes only the passwords from a snapshot that newer permissions have overtaken. It needs a.mu.
@@ -161,7 +187,10 @@ func (a *accountCopier) storePasswords(ctx context.Context, own roster, snapshot
 	if err := a.replace(ctx, own, merged); err != nil {
 		return err
 	}
-	return a.update(ctx, func(r *state.Migration) error { r.Passwords = stamp; return nil })
+	return a.update(ctx, func(r *state.Migration) error {
+		r.Rights, r.Passwords = max(r.Rights, stamp), stamp
+		return nil
+	})
 }
 
 // replace commits what makes the mirror's users and roles equal to next. It needs a.mu.

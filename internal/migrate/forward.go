@@ -144,7 +144,15 @@ func (p *proxy) call(ctx context.Context, c state.Credential, request proto.Mess
 	if question, ok := request.(*pb.LeaseTimeToLiveRequest); ok {
 		return p.etcd.TimeToLive(ctx, question)
 	}
-	return etcd.CallFor[etcd.Reply](ctx, p.etcd, request, func() error { return p.checkRights(ctx, c, request) })
+	_, setsPassword := request.(*pb.AuthUserChangePasswordRequest)
+	if setsPassword {
+		p.accounts.passwordsSent.Add(1)
+	}
+	reply, err := etcd.CallFor[etcd.Reply](ctx, p.etcd, request, func() error { return p.checkRights(ctx, c, request) })
+	if setsPassword && err != nil {
+		p.accounts.passwordsSent.Add(-1)
+	}
+	return reply, err
 }
 
 // mayLockOut reports whether a request changes how this cluster must log in to etcd. Without a login, no keep-alive gets there.

@@ -7,7 +7,7 @@ package migrate
 //   - in each round of linearizable reads;
 //   - before it stores changes of keys, which covers watches and serializable reads.
 //
-// Only a snapshot says whose password has changed, so tokens of an old one last until that has come.
+// Only a snapshot says whose password has changed, so they may wait for that too: see unexplained.go.
 
 import (
 	"context"

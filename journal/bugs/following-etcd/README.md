@@ -56,3 +56,4 @@ One examination now decides whether a member of etcd may be used, and the leader
 | [start-time-proved-nothing](start-time-proved-nothing.md) | An etcd that was rolled back with its memory passed for one that deleted keys | fixed |
 | [large-put-lifts-the-fence](large-put-lifts-the-fence.md) | A put of over 64 MiB lifted the fence of etcd 3.5 | fixed |
 | [stale-list-makes-three-stores](stale-list-makes-three-stores.md) | A move by a snapshot started three stores from etcd's stale settings | fixed |
+| [token-outlives-its-password](token-outlives-its-password.md) | A token outlived a change of its password on etcd | fixed in part |

@@ -27,3 +27,18 @@ While that connection lasts, it adds one within 200 ms of each change. A process
 
 **Test.** `TestAMirrorNoticesARollbackWithMemoryThatLooksLikeADeletion`. `TestAKeyThatIsPutJustBeforeAGapAndDeletedInItEndsNoMigration` guards the other side.
 `TestAMirrorNoticesARollbackWithMemoryToJustBeforeItsLastChange` is expected to fail.
+
+## A second attempt at what is left
+
+Take a key that is put, and is then gone without trace after a gap. etcd's state is the same whether the key was deleted or rolled back, unless a call was counted after the put. So either the mirror doubts every key that was put since its last mark, or it marks before it stores.
+Both were built as prototypes. Each mark got the revision that it vouches for, and a later key that vanished ended the migration.
+
+| | As it is | Doubt those keys | Also mark before storing |
+|---|---|---|---|
+| The rollback is noticed | No | Yes | Yes |
+| Sound migrations of three voters that ended, when all were killed just after a lock's put | None, by its rule | 9 of 9 | 3 of 9 |
+| Median put, with three voters and three members on two cores, in three alternating runs | Not run: it stores as the next does | 1.8 to 3.2 ms | 4.1 to 4.7 ms |
+| A put, once the copy has left a paused follower of etcd | The same | 1 to 18 ms | 0.5 to 1 s |
+
+In the third column only the last leader has the mark, so a migration ends whenever another voter leads next. Mending that takes a call by which voters share their marks. Waiting for one member alone would mend the last row, but the snapshot may come from another.
+Every write would still pay a round trip and a file's write, against a fault that is outside the fault model. Neither was kept.

@@ -33,15 +33,16 @@ Each round and each stored batch is also a commit of etcd's, which callers share
 |---|---|
 | A write that was checked before the revocation is made after it | [etcd has no condition on rights](../../bugs/following-etcd/write-on-its-way-passes-a-revocation.md) |
 | Until the next comparison, at most about 2 s and a listing, keep-alives, serializable reads and new watches go by the old rights. They show nothing newer than the revocation | These make no round, and must not wait for a listing |
-| Tokens of an old password work until a snapshot has come | Only a snapshot says whose password has changed |
+| Tokens of an old password work until a snapshot has come. [Most requests now wait for that](../../bugs/following-etcd/token-outlives-its-password.md) | Only a snapshot says whose password has changed |
 
-Three ways to close the last gap were weighed, and not built:
+Three ways to close the last gap were weighed, and not built at first:
 
 - **End every token** at each change that a listing does not explain. The whole fleet would log in at once, and lose leases.
 - **Hold all reads and writes** until the snapshot. One changed password would be an outage as long as the transfer. A role that is added and deleted between two listings looks the same, so steady changes would never let it end.
 - **Keep a token of etcd's for each user,** and see whether it still works. Those expire, belong to one leader, and with JWT all end at any change.
 
 **Tests** (lab/migrationtest). `TestARightThatIsRevokedOnEtcdReadsNoOldValueEither`, `TestARightThatIsRevokedOnEtcdReadsNoLaterWriteMadeThere` and `TestATokenEndsAtOnceWhenItsUserIsDeletedOnEtcd` failed before.
-`TestAWriteOnItsWayToEtcdDoesNotPassARevocationThere` and `TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd` are expected to fail.
+`TestAWriteOnItsWayToEtcdDoesNotPassARevocationThere` is expected to fail.
 
 The last gap was weighed once more, from the code alone, and nothing was built. A password that is changed through Swapline also leaves a change that no listing explains. So the first way would end the whole fleet's tokens at each ordinary change of one password, unless the leader kept count of its own changes across elections.
+The second way was built later, with such a count.
