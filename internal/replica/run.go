@@ -79,6 +79,9 @@ func (r *Replica) start(tasks *sync.WaitGroup) {
 	if r.node == nil && r.config.neverVotes() == "" {
 		start(r.role.AwaitPlace)
 	}
+	if r.notesVotes() {
+		start(func(ctx context.Context) { join.KeepVoteNote(ctx, r.config.VoteNotes, r.config.Follow, r.store) })
+	}
 	if r.store.Partial() {
 		start(func(ctx context.Context) { r.watches.ServeOutside(ctx, r.borrower.AskOutside) })
 	}

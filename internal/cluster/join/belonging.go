@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/state"
 )
 
@@ -101,6 +102,9 @@ func (s situation) clusterToFollow() ([]answer, error) {
 		return nil, notYetf("cluster %x has the addresses in --follow, but cluster %x lists this replica as a voter: "+
 			"correct --follow, give it --store-id, or remove it from that cluster", best.Cluster, claimants[0].Cluster)
 	}
+	if err := s.requireVotedIn(best); err != nil {
+		return nil, err
+	}
 	return s.ownCluster(members)
 }
 
@@ -164,10 +168,10 @@ func (s situation) tokenRulesOut(cluster uint64) bool {
 		!slices.ContainsFunc(members, func(a answer) bool { return tokensAgree(a.Token, s.Token) })
 }
 
-// wouldDesert reports whether this replica was a member of another cluster, which may only be down.
+// wouldDesert reports whether a replica was a member of another cluster, which may only be down.
 // A trial restore has that one's store ID and lists it as replaced, but has neither its voters nor its standby.
-func (s situation) wouldDesert(a answer) bool {
-	if s.former.Cluster == 0 || s.former.Cluster == a.Cluster || s.former.ReadReplica {
+func wouldDesert(former datadir.Identity, a answer) bool {
+	if former.Cluster == 0 || former.Cluster == a.Cluster || former.ReadReplica {
 		return false
 	}
 	holders := slices.Clone(a.Members)
@@ -177,8 +181,8 @@ func (s situation) wouldDesert(a answer) bool {
 		}
 	}
 	hasMost := func(places []state.Member) bool { return 2*len(a.placesOf(holders, places)) > len(places) }
-	regions := s.former.Regions
-	return !hasMost(Roster{Members: s.former.Members}.voters()) &&
+	regions := former.Regions
+	return !hasMost(Roster{Members: former.Members}.voters()) &&
 		!hasMost(regions.Standby.Replicas) && !hasMost(regions.Primary.Replicas)
 }
 

@@ -115,11 +115,14 @@ func (s situation) rejoin(members []answer) decision {
 	if s.follows(own) && s.listening {
 		return waitFor(notYetf("listening for a cluster in which this replica votes, before following one"))
 	}
-	if s.follows(own) && s.wouldDesert(own[0]) {
+	if s.follows(own) && wouldDesert(s.former, own[0]) {
 		return waitFor(notYetf("its quarantined disk is a member's of cluster %x, which does not answer, and cluster %x "+
 			"has not taken that one's places: to follow it, move this data directory away", s.former.Cluster, own[0].Cluster))
 	}
 	if s.follows(own) {
+		if err := s.requireVotedIn(own[0]); err != nil {
+			return waitFor(err)
+		}
 		return decision{step: stepFollow, cluster: own[0].Cluster, members: own}
 	}
 	return decision{step: stepApply, cluster: own[0].Cluster, members: own}

@@ -21,8 +21,8 @@ func (o *Outpost) FindCluster(ctx context.Context, ofSeeds uint64) (cluster uint
 	now := situation{Settings: o.Settings, stated: o.store.ExpectedID(), ofSeeds: ofSeeds}
 	now.former, _ = o.store.Dir.Doubted().Identity() // there is usually none
 	// Hundreds may start at once, so it asks again only if an answer could outweigh the seeds.
-	if given(o.Token) && now.stated == 0 || now.former.Cluster != 0 {
-		urls := o.othersURLs(nil, []state.Member{{PeerURLs: o.Seeds}}, now.former.Members)
+	if given(o.Token) && now.stated == 0 || now.former.Cluster != 0 || o.Voted.Cluster != 0 {
+		urls := o.othersURLs(nil, []state.Member{{PeerURLs: o.Seeds}}, now.former.Members, o.Voted.Members)
 		now.answers = o.survey(ctx, urls)
 		now.answers = append(now.answers, o.surveyBeyond(ctx, urls, now.answers)...)
 	}

@@ -26,6 +26,7 @@ type counters struct {
 	// first is what each held after its first write, which is all that a device is sure to keep.
 	first, latest map[proof.Key]proof.Reading
 	note          string
+	voteNote      []byte
 }
 
 func newCounters(place CounterPlace) *counters {
@@ -37,6 +38,7 @@ func (c *counters) reboot(dice *dice) {
 	defer c.mu.Unlock()
 	if c.place != SecondDevice {
 		clear(c.latest)
+		c.voteNote = nil
 	}
 	for key, kept := range c.latest {
 		if dice.chance(0.5) {
@@ -50,6 +52,7 @@ func (c *counters) empty() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clear(c.latest)
+	c.voteNote = nil
 }
 
 // picture takes a snapshot of the counters' device, and returns a function that restores it in a reboot.
@@ -137,3 +140,23 @@ func (c counterOf) Distrust(key proof.Key) {
 
 // FormerVolume finds none, as a simulated machine has one volume.
 func (counterOf) FormerVolume() string { return "" }
+
+// voteNoteOf implements [join.NotePlace] for one process.
+type voteNoteOf struct {
+	*counters
+	process *process
+}
+
+func (n voteNoteOf) Read() (note []byte, files []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.voteNote, nil
+}
+
+func (n voteNoteOf) Write(note []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process.alive() && n.place != Nowhere {
+		n.voteNote = note
+	}
+}

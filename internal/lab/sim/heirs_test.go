@@ -104,10 +104,24 @@ func (o operator) stopHeirBesideTrial() (others []*machine, heir *machine, saved
 	return others, heir, saved
 }
 
+// Promises: join-7.
 func TestAnEmptiedHeirAnswersFromNoTrialRestoreWhileItsClusterIsDown(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		others, heir, saved := o.stopHeirBesideTrial()
+		o.wipe(heir)
+		o.start(heir)
+		o.watchFor(foundingTime, saved, heir)
+		o.start(others...)
+		o.read(saved, heir)
+		o.awaitVoters(heir)
+	})
+}
+
+func TestAnHeirOnANewMachineAnswersFromNoTrialRestoreWhileItsClusterIsDown(t *testing.T) {
 	playStory(t, 0, func(o operator) {
 		_, heir, saved := o.stopHeirBesideTrial()
 		o.wipe(heir)
+		heir.counters.empty()
 		o.start(heir)
 		knownbug.Fails(t, o.try(func() { o.watchFor(foundingTime, saved, heir) }))
 	})
@@ -145,7 +159,7 @@ func TestAnOldLeaderTakesNoReplicaFromARestoredCluster(t *testing.T) {
 	})
 }
 
-// An empty disk cannot know better until its cluster is back. One that it has quarantined does.
+// An empty disk on a new machine cannot know better until its cluster is back. One that it has quarantined does.
 //
 // Promises: join-7, replace-2.
 func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T) {
@@ -159,6 +173,7 @@ func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T
 					o.watchFor(foundingTime, saved, heir)
 				} else {
 					o.wipe(heir)
+					heir.counters.empty()
 					o.start(heir)
 					time.Sleep(foundingTime)
 				}
@@ -174,22 +189,41 @@ func TestAnHeirThatStartsBeforeItsPeersDoesNotStayWithATrialRestore(t *testing.T
 	}
 }
 
-// With a region, any voter's empty disk follows a cluster in which it has no place.
+// stopRegionBesideTrial stops all voters, and empties the first. They have a region, and follow a trial restore.
+func (o operator) stopRegionBesideTrial() (early *machine, others []*machine, saved marker) {
+	trial, early, others := o.newMachine("trial"), o.machines[0], o.machines[1:]
+	for _, m := range o.machines {
+		m.config.Region, m.config.Follow = "east", []string{trial.PeerURL()}
+		m.config.InitialCluster = foundersOf(o.machines...)
+	}
+	o.install(torture.Load{})
+	path, _ := o.backUp()
+	o.restoreOnSome(path, []*machine{trial})
+	saved = o.write(early)
+	o.crash(o.machines...)
+	o.wipe(early)
+	return early, others, saved
+}
+
+// Promises: join-7.
+func TestAnEmptiedVoterWithARegionAnswersFromNoTrialRestore(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		early, others, saved := o.stopRegionBesideTrial()
+		o.start(early)
+		o.watchFor(foundingTime, saved, early)
+		o.start(others...)
+		o.resume(others[0])
+		o.read(saved, early)
+	})
+}
+
+// With a region, any voter's empty disk on a new machine follows a cluster in which it has no place.
 //
 // Promises: join-7.
 func TestAVoterWithARegionDoesNotStayWithATrialRestore(t *testing.T) {
 	playStory(t, 0, func(o operator) {
-		trial, early, others := o.newMachine("trial"), o.machines[0], o.machines[1:]
-		for _, m := range o.machines {
-			m.config.Region, m.config.Follow = "east", []string{trial.PeerURL()}
-			m.config.InitialCluster = foundersOf(o.machines...)
-		}
-		o.install(torture.Load{})
-		path, _ := o.backUp()
-		o.restoreOnSome(path, []*machine{trial})
-		saved := o.write(early)
-		o.crash(o.machines...)
-		o.wipe(early)
+		early, others, saved := o.stopRegionBesideTrial()
+		early.counters.empty()
 		o.start(early)
 		time.Sleep(foundingTime)
 		o.start(others...)

@@ -146,7 +146,7 @@ func sweep(dir, spared string) {
 	var files []fs.FileInfo
 	for _, e := range entries {
 		info, err := e.Info()
-		if err == nil && slices.Contains([]string{suffix, volumeSuffix}, filepath.Ext(e.Name())) {
+		if err == nil && slices.Contains([]string{suffix, volumeSuffix, voteSuffix}, filepath.Ext(e.Name())) {
 			files = append(files, info)
 		}
 	}

@@ -32,8 +32,7 @@ func (c *Counter) NoteVolume(name, dataDir string, unused bool) {
 	if err != nil {
 		return
 	}
-	replica := sha256.Sum256([]byte(name + "=" + dataDir))
-	c.volume = volumeNote{dataDir: dataDir, fileName: fmt.Sprintf("%x%s", replica, volumeSuffix)}
+	c.volume = volumeNote{dataDir: dataDir, fileName: replicaName(name, dataDir) + volumeSuffix}
 	if !unused {
 		c.writeVolumeNote()
 		return
@@ -43,6 +42,11 @@ func (c *Counter) NoteVolume(name, dataDir string, unused bool) {
 			c.volume.former = filepath.Join(dir, c.volume.fileName)
 		}
 	}
+}
+
+// replicaName begins the names of a replica's notes. dataDir is absolute.
+func replicaName(name, dataDir string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(name+"="+dataDir)))
 }
 
 // FormerVolume implements proof.Counter.
