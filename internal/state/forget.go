@@ -6,6 +6,7 @@ package state
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/state/schema"
@@ -48,8 +49,10 @@ func RepliesTake(r backend.Reader, bytes int64) (more bool, err error) {
 }
 
 // ForgetReplies encodes the entries that forget the slots of the oldest share of the log that r's table covers.
-func ForgetReplies(r backend.Reader, share float64) (steps []Command, err error) {
+// They keep the newest, whose clients are the likeliest to ask again, up to so many bytes.
+func ForgetReplies(r backend.Reader, share float64, spared int64) (steps []Command, err error) {
 	var starts [][]byte
+	var bytesByAge [65]int64 // by the number of bits in the age
 	newest := r.Mark().Index
 	oldest, seen := newest, 0
 	err = schema.Scan(r, schema.MetaBucket, allSlots, func(key, value []byte) (bool, error) {
@@ -58,9 +61,18 @@ func ForgetReplies(r backend.Reader, share float64) (steps []Command, err error)
 		}
 		s, err := decodeSlot(value)
 		oldest, seen = min(oldest, s.index), seen+1
+		bytesByAge[bits.Len64(newest-s.index)] += int64(len(key) + len(value))
 		return true, err
 	})
-	through := oldest + uint64(share*float64(newest-oldest))
+	var keptAge uint64 // all that are younger stay
+	for class, size := range bytesByAge {
+		spared -= size
+		if spared < 0 {
+			break
+		}
+		keptAge = 1 << min(class, 63)
+	}
+	through := min(oldest+uint64(share*float64(newest-oldest)), newest-min(keptAge, newest))
 	for _, from := range starts {
 		step := schema.AppendInt(envelope{kind: kindForgetReplies, credential: Server}.seal(0), int64(through))
 		steps = append(steps, append(step, from...))

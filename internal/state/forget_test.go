@@ -17,7 +17,7 @@ func TestAWriteWhoseSlotWasForgottenEarlyIsNotAppliedAgain(t *testing.T) {
 		r.send(ids[slot], putOf("k"))
 	}
 	view := r.Pin()
-	steps, err := state.ForgetReplies(view, 0.5)
+	steps, err := state.ForgetReplies(view, 0.5, 0)
 	revision := view.Mark().Revision
 	view.Release()
 	if err != nil || len(steps) != 1 || r.Apply(steps[0]).Err != nil {

@@ -259,18 +259,19 @@ func (q *Quota) shedNewestDeletions(ctx context.Context) error {
 	return file.Drain(ctx)
 }
 
-// forgetReplies returns a step that gives up the oldest share of the table of replies, unless that is small.
+// forgetReplies returns a step that gives up the oldest share of the table of replies, but for a small rest.
 // A write whose reply was among those, and was lost, keeps an unknown outcome.
 func (q *Quota) forgetReplies(share float64) func(context.Context) error {
 	file := q.replica.Store.Backend
 	plan := func() ([]state.Command, error) {
 		view := file.Pin()
 		defer view.Release()
-		large, err := state.RepliesTake(view, min(q.percent(1), mostSparedReplies))
+		spared := min(q.percent(1), mostSparedReplies)
+		large, err := state.RepliesTake(view, spared)
 		if err != nil || !large || q.replica.Store.Version() < state.ForgettingSince {
 			return nil, err
 		}
-		return state.ForgetReplies(view, share)
+		return state.ForgetReplies(view, share, spared)
 	}
 	return func(ctx context.Context) error {
 		steps, err := plan()

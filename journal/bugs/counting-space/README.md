@@ -24,3 +24,4 @@
 | [reply-table-raises-the-space-alarm-for-good](reply-table-raises-the-space-alarm-for-good.md) | The table of replies raised the space alarm, and it stayed on an empty store | fixed |
 | [a-stored-byte-stands-for-thousands](a-stored-byte-stands-for-thousands.md) | A stored byte could stand for a thousand | fixed |
 | [a-long-list-loses-its-state](a-long-list-loses-its-state.md) | A list of over half an hour failed after a compaction | fixed |
+| [full-file-forgets-its-newest-replies](full-file-forgets-its-newest-replies.md) | A full file forgot even its newest replies | fixed in part |
