@@ -93,6 +93,20 @@ func (r *Registration) holdsKeys(ctx context.Context) (bool, error) {
 	return err == nil && found.Succeeded, err
 }
 
+// listsKeys is holdsKeys by a call that no rate limit counts, and that needs no right to the keys which are gone.
+// It costs the leader a question, and lists all that Put has added too.
+func (r *Registration) listsKeys(ctx context.Context) (bool, error) {
+	lease, err := r.client.TimeToLive(ctx, r.lease, clientv3.WithAttachedKeys())
+	if err != nil {
+		return false, err
+	}
+	listed := make(map[string]bool, len(lease.Keys))
+	for _, key := range lease.Keys {
+		listed[string(key)] = true
+	}
+	return !slices.ContainsFunc(r.keys, func(key string) bool { return !listed[key] }), nil
+}
+
 // claim writes the keys once no other lease has any.
 func (r *Registration) claim(ctx context.Context, values map[string]string) error {
 	var gets, puts []clientv3.Op

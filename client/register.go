@@ -60,6 +60,8 @@ type Registration struct {
 	file    leaseFile
 	purpose uint32
 	filedIn uint64
+	// failingSince is zero unless the last looks at the keys have failed.
+	failingSince time.Time
 }
 
 // Register takes a lease, waits until no other lease holds any of the keys, and writes them.
@@ -250,6 +252,21 @@ func (r *Registration) renewOnOneStream() error {
 	return ctx.Err()
 }
 
+// look is holdsKeys. After each whole TTL in which that has failed, it asks once for the lease's keys instead.
+func (r *Registration) look(ctx context.Context) (bool, error) {
+	if !r.failingSince.IsZero() && time.Since(r.failingSince) >= r.ttl {
+		r.failingSince = time.Time{}
+		return r.listsKeys(ctx)
+	}
+	held, err := r.holdsKeys(ctx)
+	if err == nil {
+		r.failingSince = time.Time{}
+	} else if r.failingSince.IsZero() {
+		r.failingSince = time.Now()
+	}
+	return held, err
+}
+
 // takeRenewal moves HeldUntil, and looks whether the keys are still on the lease.
 func (r *Registration) takeRenewal(ctx context.Context, sent time.Time, reply *pb.LeaseKeepAliveResponse) error {
 	cluster, claimedIn := reply.Header.GetClusterId(), r.claimedIn.Load()
@@ -261,7 +278,7 @@ func (r *Registration) takeRenewal(ctx context.Context, sent time.Time, reply *p
 	}
 	brief, cancel := context.WithTimeout(ctx, r.ttl/4) // which must not hold up the next renewal
 	defer cancel()
-	held, err := r.holdsKeys(brief)
+	held, err := r.look(brief)
 	switch {
 	case err == nil && !held:
 		return r.lose()

@@ -46,7 +46,7 @@
 | [proxy-refuses-gzip](proxy-refuses-gzip.md) | The proxy refused compressed calls | fixed |
 | [writes-over-2-mib](writes-over-2-mib.md) | The client could not send over 2 MiB | fixed |
 | [closed-mirrors-file-is-behind](closed-mirrors-file-is-behind.md) | `Mirror.Close` could leave its file behind | fixed |
-| [registration-hangs](registration-hangs.md) | A test of `Register` hung once | closed by reading |
+| [registration-hangs](registration-hangs.md) | A test of `Register` hung once | fixed |
 | [new-voters-are-missed](new-voters-are-missed.md) | The client missed new voters for two minutes | fixed in part |
 | [put-after-close](put-after-close.md) | A closed registration overwrote its successor | fixed |
 | [etcds-full-store-applies](etcds-full-store-applies.md) | A write that etcd refused for space was applied | fixed |
@@ -55,3 +55,6 @@
 | [guests-reads-need-a-majority](guests-reads-need-a-majority.md) | Callers on TCP got no serializable read without a majority | fixed |
 | [joined-fragments-keep-a-false-header](joined-fragments-keep-a-false-header.md) | Fragments from two replicas could be joined under a false header | fixed |
 | [stall-leaves-patience-behind](stall-leaves-patience-behind.md) | A brief stall left the client patient for half a minute | fixed |
+| [request-on-its-way-has-every-right](request-on-its-way-has-every-right.md) | A guest's request had every right if authentication was turned off on its way | fixed |
+| [refused-reads-hide-a-lost-key](refused-reads-hide-a-lost-key.md) | A registration whose reads were all refused never learnt that its key was gone | fixed in part |
+| [flood-delays-its-own-keep-alives](flood-delays-its-own-keep-alives.md) | A caller's flood delays its own keep-alives to the proxy | not ours |

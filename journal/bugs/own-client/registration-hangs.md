@@ -1,6 +1,6 @@
 # A test of `Register` hung once
 
-**Status:** closed by reading.
+**Status:** fixed, as far as reading can tell.
 
 **Found by** a model-run test on a starved machine.
 
@@ -12,4 +12,4 @@
 
 **Cost, and what lost.** None.
 
-**Test.** None shows the hang itself. `TestARegistrationLearnsOfItsLossThoughARenewalIsNeverAnswered` holds the other way.
+**Test.** `TestARegistrationLearnsOfItsLossThoughTheLookAfterARestoreHangs` fails with that deadline taken out. Whether this was the hang that was seen is not known. `TestARegistrationLearnsOfItsLossThoughARenewalIsNeverAnswered` holds the other way.
