@@ -47,6 +47,9 @@ func (r *reading) beginnings() map[uint64]time.Time {
 
 // requireNoNewcomer fails if another cluster was there before a base's, and no directory went on from one to the other.
 func (r *reading) requireNoNewcomer(base file) error {
+	if dir, local := r.source.(Dir); local && base.owner == r.head.newest.owner && !isCopy(string(dir)) {
+		return nil // the operator has named the very directory that its archiver writes
+	}
 	began, owners := r.beginnings(), map[uint64]bool{}
 	for _, f := range r.files {
 		if f.cluster == base.cluster {

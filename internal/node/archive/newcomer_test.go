@@ -12,9 +12,11 @@ import (
 	"github.com/swapline/swapline/internal/node/backup"
 )
 
-// afterAnother returns the fixture, with the name of a base that another cluster shipped an hour before it began.
+// afterAnother returns a copy of the fixture, with the name of a base that another cluster shipped an hour earlier.
 func afterAnother(t *testing.T, sameDirectory bool) (dir string, files catalog, other file) {
-	dir, files = fixture(t)
+	original, files := fixture(t)
+	dir = t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(original)))
 	other = files[1]
 	other.cluster++
 	other.era, other.end.Time = 0, other.end.Time.Add(-time.Hour)

@@ -10,6 +10,7 @@
 
 **Fix.** The restore no longer chooses. If another cluster began earlier in the archive, and no directory went on from that one to this, it refuses and names both. `--cluster`, or a file's name, says which is wanted. No refusal advises a point of such a cluster.
 A claim has its cluster's beginning, so a pruning does not make the first cluster look like the later.
+An archiver's own directory needs no name for its own files. The first try asked there too, which `TestArchivePrunesOnlyItsOwnFiles` caught.
 
 **Options that lost.**
 
