@@ -186,7 +186,6 @@ func (l *Lane) inspect(sent []sentWrite, past int) (found finding, gone int) {
 	}
 	found.roundTrip += l.link.ackDelay
 	found.besideNearer = l.link.meter.busyLanes().hasNearer(l.bit)
-	found.left = bytesOf(sent[gone:])
 	for _, w := range slices.Backward(sent) {
 		if sent[len(sent)-1].at.Sub(w.at) > found.allowed() {
 			break

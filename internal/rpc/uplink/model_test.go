@@ -13,7 +13,7 @@ type slot int
 const (
 	// Slot 0 is for a test's own timers.
 	firstLaneSlot   slot = 1
-	observerSlot         = firstLaneSlot + laneCount
+	observerSlot         = firstLaneSlot + laneCount*(1+mostNeighbours)
 	firstClientSlot      = observerSlot + 1
 	slots                = 1000
 )
@@ -23,9 +23,12 @@ func (s slot) await() {
 	time.Sleep(time.Duration((int(s) + slots - time.Now().Nanosecond()%slots) % slots))
 }
 
+const mostNeighbours = 4
+
 // A wire sends what it is given in order, at a rate in bytes a second.
 type wire struct {
 	link       *Link
+	neighbours [mostNeighbours]*Link // of other replicas that share the wire
 	rate       float64
 	writeBytes int
 
@@ -66,11 +69,16 @@ type acknowledgement struct {
 	bytes int
 }
 
-func (c *client) lane() *Lane { return c.wire.link.LaneAt(c.roundTrip) }
+func (c *client) lane() *Lane {
+	if c.neighbour > 0 {
+		return c.wire.neighbours[c.neighbour-1].LaneAt(c.roundTrip)
+	}
+	return c.wire.link.LaneAt(c.roundTrip)
+}
 
 // Acknowledged moves the lane's goroutine, which begins in some client's slot, to its own.
 func (c *client) Acknowledged() int64 {
-	(firstLaneSlot + slot(bits.TrailingZeros32(uint32(c.lane().bit)))).await()
+	(firstLaneSlot + slot(c.neighbour*laneCount+bits.TrailingZeros32(uint32(c.lane().bit)))).await()
 	return c.delivered()
 }
 
@@ -145,6 +153,7 @@ type crowd struct {
 	lateBy    time.Duration // their acknowledgements are
 	stuck     bool          // they have no room, so nothing is sent
 	far       *wire         // if not nil, a link of their own, after the machine's
+	neighbour int           // whose clients they are, counted from 1
 }
 
 // play runs the crowds for some seconds.

@@ -65,6 +65,24 @@ func TestTheQueueShrinksAgainAfterTheLinkHasPaused(t *testing.T) {
 	})
 }
 
+// A replica's few writes then come back together, and it hears nothing while the others' pass.
+//
+// Promises: lease-4.
+func TestReplicasThatShareALinkDoNotOutbidEachOther(t *testing.T) {
+	for _, neighbours := range []int{2, mostNeighbours} {
+		synctest.Test(t, func(t *testing.T) {
+			w, crowds := newWire(25e6), []crowd{{count: 100}}
+			for i := range neighbours {
+				w.neighbours[i], crowds = ForLargeWrites(), append(crowds, crowd{count: 100, neighbour: i + 1})
+			}
+			time.AfterFunc(time.Second, func() { w.send(750e3) }) // 30 ms of somebody else's
+			if longest, share := play(w, 4, crowds...); longest > 80*time.Millisecond || share < 0.1 {
+				t.Errorf("beside %d, the queue reached %v, and one got %.2f of the rate", neighbours, longest, share)
+			}
+		})
+	}
+}
+
 func TestClientsThatAreSlowOrGoneHoldUpNoOthers(t *testing.T) {
 	for name, others := range map[string]crowd{
 		"no room":   {count: 500, stuck: true},

@@ -16,7 +16,7 @@ const (
 	targetDelay = 5 * time.Millisecond
 	// lookGap is the time between two looks at the connections.
 	lookGap = time.Millisecond
-	// longestSilence is how long a link of unknown rate may go without an acknowledgement.
+	// longestSilence is how long writes count while none is acknowledged. A probe usually passes them far sooner.
 	longestSilence = 250 * time.Millisecond
 )
 
@@ -24,7 +24,6 @@ const (
 type finding struct {
 	at     time.Time
 	passed int // since the last look
-	left   int // still under way
 	ahead  int // under way when the oldest write that is left was made
 	burst  int // written within the allowed time of the newest write
 	// oldest is the age of the first write that is left. roundTrip is on an empty link, for its connection or the last.
@@ -53,8 +52,6 @@ type window struct {
 	bytes int
 	share
 	lastPassed time.Time
-	// givenUp is the bytes that were given up on since then. They may yet be in the link's queue.
-	givenUp int
 }
 
 // size is at least what the link is known to carry in targetDelay. A queue that
@@ -66,13 +63,12 @@ func (w *window) size() int {
 // learn reports whether the writes that are left should be given up on.
 func (w *window) learn(f finding) (giveUp bool) {
 	if f.passed > 0 {
-		w.lastPassed, w.givenUp = f.at, 0
+		w.lastPassed = f.at
 	}
 	size := w.size()
 	switch {
-	case min(f.oldest, f.at.Sub(w.lastPassed)) > f.allowed()+w.longestGap():
-		// A full link keeps delivering. So these clients are gone, and there may be many more of them.
-		w.bytes, w.givenUp = 2*size, w.givenUp+f.left
+	case min(f.oldest, f.at.Sub(w.lastPassed)) > f.allowed()+longestSilence:
+		// These clients are gone, or another sender has filled the link. A larger window would outbid that one.
 		return true
 	case f.passed == 0:
 	case f.oldest > f.allowed():
@@ -82,10 +78,4 @@ func (w *window) learn(f finding) (giveUp bool) {
 		w.bytes = size + int(float64(min(f.passed, size))*f.spare())
 	}
 	return false
-}
-
-// longestGap is the most that a full link takes from one acknowledgement to the next.
-func (w *window) longestGap() time.Duration {
-	seconds := min(float64(2*leastLargeWindow+w.givenUp)/max(w.rate, 1), longestSilence.Seconds())
-	return time.Duration(seconds * float64(time.Second))
 }

@@ -6,7 +6,7 @@
 
 **Cause.** If nothing is acknowledged for some milliseconds, the window takes its clients for gone, forgets their writes and doubles. After a mere pause those writes are still queued, so the next ones are later still, and it gives up again. A trace showed 373 such steps in 19 s, with windows of up to 59 MiB where 0.6 is right. Replies then waited behind lost packets.
 
-**Fix.** The silence that is allowed covers the time that the link needs for the bytes that were given up on. Three runs then lost no lease and failed no read.
+**Fix.** The silence that is allowed covers the time that the link needs for the bytes that were given up on. Three runs then lost no lease and failed no read. The doubling [has since been deleted](../shared-queues/replicas-on-one-link-outbid-each-other.md).
 
 **Cost.** Clients that really are gone are given up on no faster than the link could carry their writes.
 

@@ -35,3 +35,4 @@
 | [partial-replicas-overload-inner-replicas](partial-replicas-overload-inner-replicas.md) | Partial replicas overloaded the small replicas at the top of the tree | fixed |
 | [huge-revision-holds-up-a-lagging-replica](huge-revision-holds-up-a-lagging-replica.md) | A huge revision held up a lagging replica's watchers | fixed |
 | [outside-watchers-each-replay-the-backlog](outside-watchers-each-replay-the-backlog.md) | Watchers outside a partial replica's prefixes each fetched the whole backlog | fixed |
+| [replicas-on-one-link-outbid-each-other](replicas-on-one-link-outbid-each-other.md) | Replicas that shared a link outbid each other, and reads failed | fixed |

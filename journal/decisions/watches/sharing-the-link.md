@@ -23,7 +23,7 @@ It is never below 5 ms at the best rate of late, so somebody else's queue cannot
 
 1. A link keeps packets in order, so a write is past it once any later write is acknowledged. The window thus goes by the quickest client.
 2. A client with no room is left out, by `TCP_INFO`.
-3. A full link keeps delivering. So silence doubles the window, where lateness shrinks it.
+3. A full link keeps delivering. So silence doubles the window, where lateness shrinks it. (This rule [was wrong](../../bugs/shared-queues/replicas-on-one-link-outbid-each-other.md), and probes have replaced it.)
 4. One connection alone never waits.
 
 Linux puts off acknowledging one segment for 40 ms. So writes under 16 KiB have a second window, which allows 55 ms. That also keeps current watchers out of a backlog's line.
