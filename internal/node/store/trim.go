@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/swapline/swapline/internal/difference"
 	"github.com/swapline/swapline/internal/storage/vfs"
 )
 
@@ -39,6 +40,7 @@ type trimmer struct {
 	// These are the constants, except in tests.
 	leastHeld, minRetained, maxRetained int64
 
+	work            workMarks
 	lastCut, target uint64
 	// mayHold is the oldest index that a peer may hold.
 	mayHold  uint64
@@ -77,7 +79,9 @@ func (s *Store) measureLog(hold uint64, awaited []uint64) {
 	t.measured, t.mayHold = time.Now(), 0
 	_, inUse := s.Backend.Size()
 	if t.Every == 0 {
-		t.target = s.Log.KeepFrom(s.retained(inUse, awaited))
+		retained := s.retained(inUse, awaited)
+		now := workMark{s.Applier.Applied(), s.Applier.Written()}
+		t.target = max(s.Log.KeepFrom(retained), t.work.keepFrom(now, difference.MostRatio*retained))
 	}
 	s.erasure.usual = s.retained(inUse, nil)
 	s.tendErasure()

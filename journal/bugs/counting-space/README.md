@@ -25,3 +25,4 @@
 | [a-stored-byte-stands-for-thousands](a-stored-byte-stands-for-thousands.md) | A stored byte could stand for a thousand | fixed |
 | [a-long-list-loses-its-state](a-long-list-loses-its-state.md) | A list of over half an hour failed after a compaction | fixed |
 | [full-file-forgets-its-newest-replies](full-file-forgets-its-newest-replies.md) | A full file forgot even its newest replies | fixed in part |
+| [short-entries-make-a-long-replay](short-entries-make-a-long-replay.md) | Short entries that write much made a long replay | fixed |
