@@ -25,7 +25,8 @@ func (w *workMarks) keepFrom(now workMark, bytes int64) uint64 {
 	for len(marks) > 1 && now.written-marks[1].written >= bytes {
 		marks = marks[1:]
 	}
-	if *w = marks; now.written-marks[0].written < bytes {
+	*w = marks
+	if now.written-marks[0].written < bytes {
 		return 0
 	}
 	return marks[0].index
