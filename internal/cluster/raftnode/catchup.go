@@ -24,11 +24,18 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
+	"github.com/swapline/swapline/internal/epoch"
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// catchUpBytes is one append, which the follower takes inside its own drive.
-const catchUpBytes = 256 << 10
+const (
+	// catchUpBytes is one append, which the follower takes inside its own drive.
+	catchUpBytes = 256 << 10
+	// entryFraming is about what an entry adds to an append besides its data.
+	entryFraming = 12
+	// catchUpPageBytes are read at a time. On a busy leader each read waits for a processor, and for raft's lock.
+	catchUpPageBytes = 2 << 20
+)
 
 // catchUp sends old entries to one follower, during one term.
 type catchUp struct {
@@ -115,29 +122,40 @@ func (rs *catchUps) connect(ctx context.Context, r *catchUp) error {
 // run sends appends until one is refused or ctx ends. Its error is the disk's.
 func (rs *catchUps) run(ctx context.Context, r *catchUp, inFlight flight, send func(*raftpb.Message) bool) error {
 	n := rs.node
-	var sent uint64 // the last index that is on its way
+	var (
+		sent   uint64            // the last index that is on its way
+		unsent []*raftpb.Message // the appends that follow it
+	)
 	for ctx.Err() == nil {
 		match, last := r.match.Load(), n.Store.LastIndex()
 		inFlight.acknowledge(match, time.Now())
-		sent = max(sent, match)
-		if !inFlight.hasRoom() || sent >= last {
-			if r.awaitMove(ctx) {
-				continue
+		if match > sent {
+			sent, unsent = match, nil
+		}
+		if len(unsent) == 0 && sent < last {
+			page, err := n.Store.Log.Page(sent+1, last+1, catchUpPageBytes)
+			if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
+				return nil
+			} else if err != nil {
+				return err
 			}
-			last = sent // a nudge has no entries
+			unsent = rs.appendsOf(r, sent, page)
+			if unsent == nil {
+				return nil
+			}
 		}
-		entries, err := n.Store.Log.Entries(sent+1, last+1, catchUpBytes)
-		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if m := rs.appendOf(r, sent, entries); m == nil || !send(m) {
-			return nil
-		}
-		if len(entries) > 0 {
-			sent += uint64(len(entries))
-			inFlight.add(entries)
+		switch {
+		case len(unsent) > 0 && inFlight.hasRoom():
+			m := unsent[0]
+			if !send(m) {
+				return nil
+			}
+			sent, unsent = sent+uint64(len(m.Entries)), unsent[1:]
+			inFlight.add(m.Entries)
+		case !r.awaitMove(ctx):
+			if nudge := rs.appendsOf(r, sent, nil); nudge == nil || !send(nudge[0]) {
+				return nil
+			}
 		}
 	}
 	return nil
@@ -154,22 +172,46 @@ func (r *catchUp) awaitMove(ctx context.Context) bool {
 	return true
 }
 
-// appendOf returns the append of the entries that follow prev, or nil if the
-// log may have changed since the catch-up began.
-func (rs *catchUps) appendOf(r *catchUp, prev uint64, entries []*raftpb.Entry) (m *raftpb.Message) {
+// appendsOf returns the appends of the entries that follow prev, or one empty append if there are none.
+// It returns nil if the log may have changed since the catch-up began.
+func (rs *catchUps) appendsOf(r *catchUp, prev uint64, entries []*raftpb.Entry) (appends []*raftpb.Message) {
 	n := rs.node
+	var (
+		leads            bool
+		prevTerm, commit uint64
+		history          epoch.History
+	)
 	n.drive(func() {
 		status := n.raft.BasicStatus()
-		prevTerm, err := n.Store.Log.Term(prev)
-		if err == nil && status.RaftState == raft.StateLeader && status.GetTerm() == r.term {
-			m = &raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), From: &n.id, To: &r.to, Term: &r.term,
-				Index: &prev, LogTerm: &prevTerm, Entries: entries, Commit: new(status.GetCommit()),
-			}
-			nameHistory(m, n.Store.History(), nil)
-		}
+		term, err := n.Store.Log.Term(prev)
+		leads = err == nil && status.RaftState == raft.StateLeader && status.GetTerm() == r.term
+		prevTerm, commit, history = term, status.GetCommit(), n.Store.History()
 	})
-	return m
+	for leads && (len(entries) > 0 || appends == nil) {
+		count := fittingAppend(entries)
+		m := &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &n.id, To: &r.to, Term: &r.term,
+			Index: new(prev), LogTerm: new(prevTerm), Entries: entries[:count], Commit: &commit,
+		}
+		nameHistory(m, history, nil)
+		if count > 0 {
+			prev, prevTerm = entries[count-1].GetIndex(), entries[count-1].GetTerm()
+		}
+		appends, entries = append(appends, m), entries[count:]
+	}
+	return appends
+}
+
+// fittingAppend returns how many of the entries go in one append.
+func fittingAppend(entries []*raftpb.Entry) int {
+	size := 0
+	for i, e := range entries {
+		size += entryFraming + len(e.GetData())
+		if size > catchUpBytes && i > 0 {
+			return i
+		}
+	}
+	return len(entries)
 }
 
 // skipCommitted makes an append that straddles the follower's commit index start

@@ -74,7 +74,7 @@ func TestADeposedLeaderRefillsNothing(t *testing.T) {
 	var f *catchUp
 	r.drive(func() { f = r.catchUps.running[3] })
 	r.hear(raftpb.MsgHeartbeat, 2, 3, &raftpb.Message{})
-	storetest.Equal(t, "an append after the term has moved", r.catchUps.appendOf(f, 1, nil), nil)
+	storetest.Equal(t, "an append after the term has moved", len(r.catchUps.appendsOf(f, 1, nil)), 0)
 }
 
 func TestTheApplierReadsItsBacklogAhead(t *testing.T) {

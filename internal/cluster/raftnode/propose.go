@@ -105,9 +105,10 @@ func (n *Node) apply(m *raftpb.Message) {
 }
 
 func (n *Node) applyRun(run []*raftpb.Entry) {
-	entries := make([]apply.Entry, len(run))
+	entries, bytes := make([]apply.Entry, len(run)), 0
 	for i, e := range run {
 		entries[i] = apply.FromLog(e)
+		bytes += len(e.GetData())
 	}
 	n.proposals.match(entries, &n.commitSpeed)
 	last := entries[len(entries)-1].Index
@@ -123,6 +124,7 @@ func (n *Node) applyRun(run []*raftpb.Entry) {
 					n.changes.promotedAt = last
 				}
 			}
+			n.appliedBytes += int64(bytes)
 			n.noteApplied(run)
 		})
 	})

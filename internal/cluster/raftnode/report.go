@@ -60,6 +60,8 @@ type report struct {
 	// Slow and LastSync are as in [health.Report].
 	Slow     bool
 	LastSync time.Duration
+	// AppliedBytes are those of all the commands that its run has applied. Up to release 6 it is zero.
+	AppliedBytes int64
 }
 
 func (r report) frame() []byte {
@@ -93,7 +95,7 @@ func (rp *reporter) report() report {
 		TimedWait: n.UnprovenWait > 0, Cold: own.Cold, Unanswered: n.unanswered.beats, BlockedTerm: n.blockage.term.Load(),
 		PriorityWaived: n.Succession.priorityWaived.Load(), Unheard: rp.unheard(),
 		WaitsForAll: true, Changing: n.changes.unapplied(status), WaiverFloor: n.standstill.floor,
-		Slow: own.Slow, LastSync: own.LastSync,
+		Slow: own.Slow, LastSync: own.LastSync, AppliedBytes: n.appliedBytes,
 	}
 }
 

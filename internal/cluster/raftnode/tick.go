@@ -95,6 +95,7 @@ func (t *ticker) upkeep() {
 	n.preference.review(n.raft.BasicStatus())
 	n.blockage.review(n.raft.BasicStatus())
 	n.transfer.steer(status)
+	n.reviewSlowdown(status)
 	t.trim()
 	n.publishRoute()
 	n.Routes.SetRoundTrip(n.prober.distance(status.Lead, n.voters))

@@ -12,12 +12,13 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/swapline/swapline/internal/lab/knownbug"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/wait"
 )
 
-// A busy leader sends old entries at half the rate of new ones. Work costs no time here, so slow reads stand for it.
+// Each read of the log costs a busy leader a wait for a processor. Work costs no time here, so reads are slow.
+//
+// Promises: swap-4.
 func TestAPausedVoterCatchesUpUnderAFullLoadOfLargeWrites(t *testing.T) {
 	const valueBytes, writeInterval, readTime = 100 << 10, 50 * time.Millisecond, 250 * time.Millisecond
 	playStory(t, 0, func(o operator) {
@@ -45,10 +46,7 @@ func TestAPausedVoterCatchesUpUnderAFullLoadOfLargeWrites(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		before := gap()
 		time.Sleep(8 * time.Second)
-		var fault error
-		if after := gap(); after > max(before, 5) {
-			fault = fmt.Errorf("the voter was %d revisions behind, and is %d behind 8 s later", before, after)
-		}
-		knownbug.Fails(t, fault)
+		after := gap()
+		o.require(after <= max(before, 5), "the voter was %d revisions behind, and is %d behind 8 s later", before, after)
 	})
 }

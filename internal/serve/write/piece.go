@@ -50,6 +50,8 @@ type piece struct {
 	waitsForJob, beginsJob bool
 	// entryCost is what a small write cost when the piece was priced.
 	entryCost int64
+	// paced is the bytes that count against [Options.WriteLimit].
+	paced int64
 }
 
 // discount lowers the price of a piece that waits, if small writes have become cheaper. The applier's speed is
@@ -110,6 +112,7 @@ func nextPiece(writes []write, workOf func(state.Command) int64, entryCost int64
 			break
 		}
 		p.cost, p.count, p.waitsForJob, p.beginsJob = with, p.count+1, p.waitsForJob || w.lane == ordinary, isJob
+		p.paced += pacedBytes(w)
 		if isJob {
 			break
 		}

@@ -24,6 +24,7 @@ type window struct {
 
 	mu   sync.Mutex
 	held cost
+	pace pace
 	// beginning is set while a command that will begin a job is in the log.
 	beginning bool
 	// waiting has a queue for each lane, so that no keep-alive walks past the writes that pile up behind a job.
@@ -72,6 +73,7 @@ func (q *queue) Pop() any {
 func (w *window) tryEnter(p piece) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.pace.look()
 	if p.cost != (cost{}) && w.oldest(cost{}) != nil || w.shutTo(p) || !w.hasRoom(p.cost) {
 		return false
 	}
@@ -123,6 +125,7 @@ func (w *window) change(do func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	do()
+	w.pace.look()
 	var short cost // of those that found no room, whom no later one may pass
 	for next := w.oldest(short); next != nil; next = w.oldest(short) {
 		next.discount(w.entryCost())
@@ -134,13 +137,14 @@ func (w *window) change(do func()) {
 		w.take(*next.piece)
 		close(next.entered)
 	}
-	if short.writes > 0 && !w.polling {
+	paced := w.pace.shut && len(w.waiting[ordinary]) > 0
+	if (short.writes > 0 || paced) && !w.polling {
 		w.polling = true
 		time.AfterFunc(flushPoll, func() { w.change(func() { w.polling = false }) })
 	}
 }
 
-// oldest returns the first waiter that neither waits for a job nor competes for what is short, or nil.
+// oldest returns the first waiter that is not shut out and does not compete for what is short, or nil.
 func (w *window) oldest(short cost) (found *waiter) {
 	for _, q := range w.waiting {
 		if len(q) > 0 && !w.shutTo(*q[0].piece) && !q[0].competesWith(short) && (found == nil || q[0].before(found)) {
@@ -150,7 +154,10 @@ func (w *window) oldest(short cost) (found *waiter) {
 	return found
 }
 
-func (w *window) shutTo(p piece) bool { return p.waitsForJob && (w.beginning || w.inJob()) }
+// shutTo reports whether a piece has to wait for a job or for the pace, whatever room there is.
+func (w *window) shutTo(p piece) bool {
+	return p.waitsForJob && (w.beginning || w.inJob()) || p.paced > 0 && w.pace.shut
+}
 
 // hasRoom keeps writes from filling the overlay, since the applier would then stop for keep-alives too.
 func (w *window) hasRoom(c cost) bool {
@@ -160,4 +167,5 @@ func (w *window) hasRoom(c cost) bool {
 
 func (w *window) take(p piece) {
 	w.held, w.beginning = w.held.plus(p.cost), w.beginning || p.beginsJob
+	w.pace.charge(p.paced)
 }

@@ -58,15 +58,6 @@ type span struct {
 
 func (s span) weight() int64 { return s.end - s.start + s.saved }
 
-// read adds the span's entries in [lo, hi) to out.
-func (s span) read(lo, hi uint64, out *page) error {
-	data := make([]byte, s.end-s.start)
-	if err := s.segment.readAt(data, s.start); err != nil {
-		return err
-	}
-	return s.decode(data, lo, min(hi, s.last+1), out)
-}
-
 // decode checks the span's frames until out is full, and adds the entries from lo up to hi.
 func (s span) decode(data []byte, lo, hi uint64, out *page) error {
 	for at := s.start; at < s.end && !out.full; {
@@ -81,6 +72,22 @@ func (s span) decode(data []byte, lo, hi uint64, out *page) error {
 
 // spans finds entries on disk. It is in ascending order.
 type spans []span
+
+// read adds the entries in [lo, hi) to out. The spans must lie in one segment.
+func (s spans) read(lo, hi uint64, out *page) error {
+	start := s[0].start
+	data := make([]byte, s[len(s)-1].end-start)
+	if err := s[0].segment.readAt(data, start); err != nil {
+		return err
+	}
+	for _, one := range s {
+		if err := one.decode(data[one.start-start:one.end-start], lo, min(hi, one.last+1), out); err != nil {
+			return err
+		}
+		lo = one.last + 1
+	}
+	return nil
+}
 
 // before counts the spans that end before index.
 func (s spans) before(index uint64) int {

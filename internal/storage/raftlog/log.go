@@ -110,17 +110,22 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		if from.segment == nil {
 			break
 		}
-		if err := from.read(next, hi, &out); err != nil {
-			if first, _ := l.FirstIndex(); next < first {
-				return nil, raft.ErrCompacted // the segment was freed meanwhile
-			}
-			if l.fail != nil && !errors.Is(err, fs.ErrClosed) {
-				l.fail(err)
-			}
-			return nil, err
+		if err := (spans{from}).read(next, hi, &out); err != nil {
+			return nil, l.failRead(next, err)
 		}
 	}
 	return out.entries, nil
+}
+
+// failRead takes the error of a read that began at entry lo, and returns the one for the reader.
+func (l *Log) failRead(lo uint64, err error) error {
+	if first, _ := l.FirstIndex(); lo < first {
+		return raft.ErrCompacted // the segment was freed meanwhile
+	}
+	if l.fail != nil && !errors.Is(err, fs.ErrClosed) {
+		l.fail(err)
+	}
+	return err
 }
 
 // Recent is Entries without the disk. It returns nothing if entry lo is only there.
@@ -142,6 +147,10 @@ func (l *Log) OnDiskOnly(index uint64) bool {
 func (l *Log) locate(lo, hi uint64, out *page) (span, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.locateLocked(lo, hi, out)
+}
+
+func (l *Log) locateLocked(lo, hi uint64, out *page) (span, error) {
 	switch {
 	case lo <= l.trimmed:
 		return span{}, raft.ErrCompacted

@@ -211,6 +211,7 @@ func (m *machine) check(t *rapid.T) {
 	lo := rapid.Uint64Range(first, last+1).Draw(t, "lo")
 	hi := rapid.Uint64Range(lo, last+1).Draw(t, "hi")
 	checkEntries(t, m.log, m.now.between(lo, hi), rapid.SampledFrom([]uint64{0, 30_000, math.MaxUint64}).Draw(t, "max"))
+	checkPages(t, m.log, m.now.between(lo, hi), rapid.SampledFrom([]uint64{0, 200_000, math.MaxUint64}).Draw(t, "page"))
 }
 
 func TestLogMatchesModel(t *testing.T) {

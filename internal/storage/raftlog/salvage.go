@@ -24,7 +24,7 @@ func Salvage(dir string, index, term uint64) iter.Seq2[[]*raftpb.Entry, error] {
 		err := c.scanAll(dir, c.add)
 		for next := index + 1; err == nil && next <= c.last; {
 			out := page{room: math.MaxUint64}
-			if err = c.spans.holding(next).read(next, c.last+1, &out); err == nil && !yield(out.entries, nil) {
+			if err = (spans{c.spans.holding(next)}).read(next, c.last+1, &out); err == nil && !yield(out.entries, nil) {
 				return
 			}
 			next += uint64(len(out.entries))

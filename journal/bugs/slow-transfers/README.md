@@ -16,4 +16,4 @@
 | [blank-replica-acts-as-version-1](blank-replica-acts-as-version-1.md) | A replica that was fetching its first file acted as in cluster version 1 | fixed |
 | [blank-replica-issues-no-proofs](blank-replica-issues-no-proofs.md) | A replica that was fetching its first file issued tokens with no proof | fixed |
 | [missing-previous-value-cancels-borrowed-watch](missing-previous-value-cancels-borrowed-watch.md) | A lagging replica dropped its peer's events for lack of one previous value, and a compaction then cancelled the watch | fixed |
-| [voter-never-catches-up-under-full-load](voter-never-catches-up-under-full-load.md) | Under a full load of large writes, a paused voter never catches up | open |
+| [voter-never-catches-up-under-full-load](voter-never-catches-up-under-full-load.md) | Under a full load of large writes, a paused voter never catches up | fixed |

@@ -14,5 +14,6 @@ How a lagging replica gets a new file, and serves meanwhile.
 | [large-file-swap](large-file-swap.md) | Why the swap failed with a large file: compaction, not the transfer | replaced |
 | [one-present](one-present.md) | Keeping a lagging replica from going back on what it has shown; health checks; one read path | current |
 | [catching-up-from-the-log](catching-up-from-the-log.md) | Refilling a follower with old entries without holding up anybody else | current |
+| [slowing-writers-for-a-voter](slowing-writers-for-a-voter.md) | Reading old entries in pages, and slowing writers within bounds for a member that cannot gain | current |
 | [donor-in-the-zone](donor-in-the-zone.md) | Waiting a moment for a donor in the same zone | current |
 | [keeping-the-log-for-an-absent-voter](keeping-the-log-for-an-absent-voter.md) | Keeping the log for an absent voter | current |

@@ -91,7 +91,7 @@ Applying was upkeep, which gives way every 4 ms and rests while requests queue: 
 With one or two processors it still gives way, since [reads then wait over a second](../load/reads-first.md). Such a replica may stay behind, with its log bounded by overtaking.
 Where replicas share a saturated machine, the kernel gives each thread about half a core, and no order inside the process changes that.
 
-Two other ways were weighed and not built. The leader could slow writes for a replica that is not gaining, but one slow machine would then slow all. The replica could refuse its own clients' writes, but the throttle already does that when reads suffer.
+Two other ways were weighed and not built. The leader could slow writes for a replica that is not gaining, but one slow machine would then slow all ([since built](slowing-writers-for-a-voter.md), with bounds). The replica could refuse its own clients' writes, but the throttle already does that when reads suffer.
 
 The applier also read each megabyte of its backlog itself, between two batches: 6 to 10% of its time, before it became three times quicker. A reader of its own now keeps its queue full (d6cdcbb). That was not timed by itself.
 

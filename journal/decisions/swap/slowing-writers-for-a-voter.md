@@ -1,0 +1,37 @@
+# Slowing writers for a voter that cannot gain
+
+**Status:** current.
+
+## The problem
+
+Under the highest load that the others kept up with, [a paused voter never caught up](../../bugs/slow-transfers/voter-never-catches-up-under-full-load.md). A cluster that is a voter short for good is one fault from an outage.
+[An earlier entry](a-swap-that-ends.md) declined to slow writers, since one slow machine would then slow all. So the rule needs bounds that hold whatever the voter does.
+
+## Reading in pages
+
+`Log.Entries` stops at an exact size, as raft wants. To do that it reads the entry that does not fit, and the next call reads it again. With entries of over 256 KiB, a catch-up read and checked everything twice.
+`Log.Page` returns all that one read brings. A catch-up reads 2 MiB, takes raft's lock once, and sends appends of 256 KiB from that. The applier's backlog is read the same way.
+
+## The rule
+
+It is in `raftnode/slowdown.go`. After each 10 s, or 512 MiB of writes, the leader compares the bytes that a returning member has applied with its own. At under 9/8, writers get half of what the member applies, until it is level.
+
+| Choice | Why |
+|---|---|
+| Half | The gap then closes in twice the time that the member needs by itself. A milder limit sheds the same bytes in all, over a longer time |
+| 10 s, or 512 MiB | A wave of writes or a slow spell of a disk must not bring it on. But the log that peers hold is 2 GiB at least, which a quick cluster writes in seconds |
+| Only after a catch-up | A slow applier whose log is level counts in every majority, and [a file overtakes it](a-swap-that-ends.md#a-slow-applier) |
+| Not during a transfer | The log is held for that. The writers' limit could not be derived from it either |
+| Not for a member that applies under half of the load | It would soon be behind again. This covers the dead, the hung, and very slow disks and links, and leaves writers a quarter at worst |
+| An allowance of 3 minutes, which returns at a tenth | A member that flaps, or is always a little too slow, would otherwise slow writers for most of the time |
+| Only if the member would be level within the allowance | Otherwise every refill would be spent, and nothing gained |
+| At least 1 MiB/s, and at most 1 s for one piece | A limit that came from a trickle must not hold up the next burst |
+
+## Weighed, and not built
+
+| Option | Verdict |
+|---|---|
+| Shut the window for half of the time | It needs no rate, and is its own bound. But the window holds 100 ms of work, so short periods slow nothing, and long ones stall every write. A load that is under half of the capacity is not slowed at all |
+| Count entries, not bytes | A bulk load beside many small writes would have the small ones refused |
+| Weigh the member's progress by the leader's log | Written first. The leader trims up to what the member has saved, which can be far past what it has applied. So the member reports the bytes itself, and one of release 6 or earlier slows nobody |
+| Have another follower send the entries | It spares the leader, but the member's own applier is then the bound, and it is a new protocol |
