@@ -21,8 +21,10 @@ const (
 const (
 	// The least target is a commit and a half, and leastDelay.
 	leastDelay = 2 * time.Millisecond
-	// Writes are slow if they take twice the target and slowMargin. That is at least three commits and 10 ms.
-	slowMargin = 6 * time.Millisecond
+	// Writes are slow if they take twice the target and slowMargin. Those of a user with a small share of all writes
+	// may take up to sharedMargin more, since holding it back would gain the others little.
+	slowMargin   = 2 * time.Millisecond
+	sharedMargin = 25 * time.Millisecond
 	// A queue stands after floodTime. A burst, or the backlog of a stall, is over sooner.
 	floodTime = 200 * time.Millisecond
 	// reviewTime is the least time between two looks at a backlog.

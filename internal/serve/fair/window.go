@@ -42,7 +42,8 @@ type account struct {
 
 	// delay is how long its last writes took, times its share of all writes. Each of many equals accounts for little.
 	delay time.Duration
-	// That has been slow from slowSince to endedAt, when the last one ended.
+	// slowFor is how much longer its writes have been slow than quick, from slowSince to endedAt, when the last ended.
+	slowFor            time.Duration
 	slowSince, endedAt time.Time
 	// ended is the units that have been through the log since slowSince or, under a window, since countedAt.
 	ended int
@@ -98,20 +99,20 @@ func (a *account) floods(now time.Time) bool {
 	if a.units < floodUnits || a.units >= burstUnits {
 		return a.units >= burstUnits
 	}
-	return a.endedAt.Sub(a.slowSince) >= floodTime && now.Sub(a.endedAt) < floodTime
+	return a.slowFor >= floodTime && now.Sub(a.endedAt) < floodTime
 }
 
 func (a *account) hold(now time.Time) {
 	a.forget(now)
 	a.window = &window{units: float64(a.units), countedAt: now, neededAt: now}
-	if slow := a.endedAt.Sub(a.slowSince); slow >= floodTime {
+	if slow := a.endedAt.Sub(a.slowSince); a.slowFor >= floodTime {
 		a.window.bestRate = float64(a.ended) / slow.Seconds()
 	}
 	a.ended = 0
 }
 
 func (a *account) release(now time.Time) {
-	a.window, a.delay, a.slowSince, a.endedAt = nil, 0, time.Time{}, time.Time{}
+	a.window, a.slowFor, a.slowSince, a.ended = nil, 0, now, 0
 	a.level, a.trustEnds = min(a.level, trustedLevel), now.Add(trustTime)
 }
 
@@ -130,8 +131,13 @@ func (a *account) end(e ending, commit time.Duration, waits bool, now time.Time)
 	switch w := a.window; {
 	case w == nil:
 		a.forget(now)
-		if a.delay <= 2*a.target(commit)+slowMargin || gap > 2*e.took {
-			a.slowSince, a.ended = now, 0
+		if delay > 2*a.target(commit)+slowMargin+time.Duration((1-e.share)*float64(sharedMargin)) {
+			a.slowFor = min(a.slowFor+min(gap, floodTime/2), 2*floodTime) // one stall is not enough
+		} else {
+			a.slowFor -= gap
+		}
+		if a.slowFor < 0 || gap > 2*e.took {
+			a.slowFor, a.slowSince, a.ended = 0, now, 0
 		}
 	case waits || delay > a.target(commit): // a window that nobody waits for has earned no more
 		places := min(float64(a.target(commit))/float64(delay), 2) + min(extraUnits/w.units, 1)
