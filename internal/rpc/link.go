@@ -76,7 +76,8 @@ func (p *pipe) nextWrite(bytes int) uplink.Write {
 	if c.out != nil {
 		offset += int64(len(c.out.bytes))
 	}
-	return uplink.Write{Conn: (*linkConn)(c), Offset: offset, Bytes: min(bytes, writeSize, p.window, c.window)}
+	bytes = min(bytes, writeSize, p.link.via.MostWrite(), p.window, c.window)
+	return uplink.Write{Conn: (*linkConn)(c), Offset: offset, Bytes: bytes}
 }
 
 // linkWaiter is a pipe as an [uplink.Waiter].

@@ -3,6 +3,7 @@ package uplink
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,6 +33,7 @@ type Lane struct {
 	bit    laneSet       // this one
 	reach  time.Duration // its connections' round trips are shorter
 	probes []probe       // unacknowledged; only the watching goroutine uses them
+	turn   atomic.Int64  // the window's
 
 	mu        sync.Mutex
 	window    window
@@ -44,6 +46,9 @@ type Lane struct {
 	turns     int // the part of promised that is for the turns
 	watched   bool
 }
+
+// MostWrite returns how many bytes a write should have at most. That is few on a slow link.
+func (l *Lane) MostWrite() int { return int(l.turn.Load()) }
 
 // Admit reports whether a write may be made now, and if so counts it. Otherwise the waiter is given a turn later.
 func (l *Lane) Admit(w Write, waiter Waiter) bool {
@@ -136,6 +141,7 @@ func (l *Lane) look(first bool) {
 	if l.window.learn(found) {
 		gone = len(sent)
 	}
+	l.turn.Store(int64(l.window.turn()))
 	l.underWay -= bytesOf(sent[:gone])
 	l.sent, l.inspected = slices.Delete(l.sent, 0, gone), 0
 	l.dropSpentProbes()

@@ -30,7 +30,6 @@ type share struct {
 
 // A meter measures what all lanes carry together.
 type meter struct {
-	least int // bytes of window, for all lanes
 	// busy are the lanes that have had a write in this period, and wasBusy those of the last.
 	busy, wasBusy atomic.Uint32
 
@@ -60,5 +59,5 @@ func (m *meter) measure(f finding) share {
 		m.wasBusy.Store(m.busy.Swap(0))
 	}
 	lanes := max(m.busyLanes().count(), 1)
-	return share{m.rate / float64(lanes), m.least / lanes}
+	return share{m.rate / float64(lanes), leastWindow / lanes}
 }

@@ -96,13 +96,14 @@ func (c *client) Path() (time.Duration, bool) { return c.roundTrip, c.stuck }
 func (c *client) next() Write {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Write{Conn: c, Offset: c.written, Bytes: c.wire.writeBytes}
+	return Write{Conn: c, Offset: c.written, Bytes: min(c.wire.writeBytes, c.lane().MostWrite())}
 }
 
 func (c *client) TakeTurn() {
 	c.slot.await()
-	c.lane().Note(c.next())
-	c.write(c.wire.writeBytes)
+	w := c.next()
+	c.lane().Note(w)
+	c.write(w.Bytes)
 	c.turn <- struct{}{}
 }
 

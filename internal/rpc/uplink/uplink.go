@@ -56,20 +56,22 @@ type Link struct {
 }
 
 // ForLargeWrites returns a Link for writes of LeastLarge or more, and for those that follow them.
-func ForLargeWrites() *Link { return newLink(leastLargeWindow, 0) }
+func ForLargeWrites() *Link { return newLink(usualLargeWindow, 0) }
 
 // ForSmallWrites returns a Link for the others, which only a crowd can fill. Their acknowledgements
 // may be put off, so it cannot see a queue that is shorter than that, and allows one.
-func ForSmallWrites() *Link { return newLink(leastSmallWindow, delayedAck) }
+func ForSmallWrites() *Link { return newLink(usualSmallWindow, delayedAck) }
 
 // newLink makes each lane narrower than the queue that its nearest connections may keep.
-func newLink(leastWindow int, ackDelay time.Duration) *Link {
-	link := &Link{ackDelay: ackDelay, meter: meter{least: leastWindow}}
+func newLink(usual int, ackDelay time.Duration) *Link {
+	link := &Link{ackDelay: ackDelay}
 	var nearest time.Duration
 	for i := range link.lanes {
 		queue := finding{roundTrip: nearest + ackDelay}.allowed() - nearest
 		nearest += queue * 3 / 4
-		link.lanes[i] = Lane{link: link, bit: 1 << i, reach: nearest, window: window{share: share{least: leastWindow}}}
+		lane := &link.lanes[i]
+		*lane = Lane{link: link, bit: 1 << i, reach: nearest, window: window{bytes: usual, usual: usual}}
+		lane.turn.Store(int64(lane.window.turn()))
 	}
 	return link
 }

@@ -39,6 +39,19 @@ func TestTheWindowFollowsALinkThatSlowsDown(t *testing.T) {
 	})
 }
 
+// Promises: lease-4.
+func TestAVerySlowLinkHasAShortQueueOnceItIsKnown(t *testing.T) {
+	small := &wire{link: ForSmallWrites(), rate: 1.25e6, writeBytes: 2 << 10}
+	for w, most := range map[*wire]time.Duration{newWire(1.25e6): 60 * time.Millisecond, small: 250 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			play(w, 3, crowd{count: 100})
+			if longest, share := play(w, 3, crowd{count: 100}); longest > most || share < 0.9 {
+				t.Errorf("writes of %d: the queue reached %v, and they got %.2f of the rate", w.writeBytes, longest, share)
+			}
+		})
+	}
+}
+
 func TestOtherTrafficGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWire(200e6)

@@ -3,8 +3,11 @@ package uplink
 import "time"
 
 const (
-	// leastLargeWindow admits two full writes. leastSmallWindow must last until an acknowledgement that was put off.
-	leastLargeWindow, leastSmallWindow = 96 << 10, 1 << 20
+	// A window is at least its usual size, unless the link has proved too slow for that.
+	// usualLargeWindow admits two full writes. usualSmallWindow must last until an acknowledgement that was put off.
+	usualLargeWindow, usualSmallWindow = 96 << 10, 1 << 20
+	// leastWindow admits two of the shortest turns.
+	leastWindow = LeastLarge * 3 / 2
 	// mostWindow fills 10 Gbit/s at a distance of 50 ms.
 	mostWindow = 64 << 20
 )
@@ -49,7 +52,7 @@ func (f finding) spare() float64 { return 1 - float64(max(f.oldest-f.roundTrip, 
 
 // A window decides how many bytes may be under way.
 type window struct {
-	bytes int
+	bytes, usual int
 	share
 	lastPassed time.Time
 }
@@ -59,6 +62,9 @@ type window struct {
 func (w *window) size() int {
 	return min(max(w.bytes, int(w.rate*targetDelay.Seconds()), w.least), mostWindow)
 }
+
+// turn is the most that one write should have, so that the next is on its way before it has passed.
+func (w *window) turn() int { return max(w.size()*2/3, LeastLarge) }
 
 // learn reports whether the writes that are left should be given up on.
 func (w *window) learn(f finding) (giveUp bool) {
@@ -73,7 +79,11 @@ func (w *window) learn(f finding) (giveUp bool) {
 	case f.passed == 0:
 	case f.oldest > f.allowed():
 		bytesPerSecond := float64(f.ahead) / f.oldest.Seconds()
-		w.bytes = min(size, int(bytesPerSecond*f.allowed().Seconds()))
+		inTime := int(bytesPerSecond * f.allowed().Seconds())
+		if f.ahead < size/2 { // so few bytes show little of the link's rate
+			inTime = max(inTime, w.usual)
+		}
+		w.bytes = min(size, inTime)
 	case f.wanted && f.burst >= size/2: // a window that took long to fill has shown nothing
 		w.bytes = size + int(float64(min(f.passed, size))*f.spare())
 	}

@@ -36,3 +36,4 @@
 | [huge-revision-holds-up-a-lagging-replica](huge-revision-holds-up-a-lagging-replica.md) | A huge revision held up a lagging replica's watchers | fixed |
 | [outside-watchers-each-replay-the-backlog](outside-watchers-each-replay-the-backlog.md) | Watchers outside a partial replica's prefixes each fetched the whole backlog | fixed |
 | [replicas-on-one-link-outbid-each-other](replicas-on-one-link-outbid-each-other.md) | Replicas that shared a link outbid each other, and reads failed | fixed |
+| [least-window-overfills-a-slow-link](least-window-overfills-a-slow-link.md) | The least window overfilled a very slow link, and leases were lost | fixed |

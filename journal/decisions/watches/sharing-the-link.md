@@ -117,5 +117,5 @@ The code did not get simpler: it has about a hundred lines more. No design witho
   The window governs only what a replica sends. Pacing a donor and a lender by the receiver's queue is the next step.
 - A crowd of small writes can keep 55 ms of queue. That was tested only in the model.
 - Large lists do not ask the window. It would take one call in `rpc`, and a check of the lists' own time limits.
-- Each busy lane can have one write of 64 KiB in the queue, which counts on a link under about 200 Mbit/s.
+- Each busy lane can have a write of 16 KiB in the queue, which counts on a link under about 50 Mbit/s.
 - A proxy that ends TCP hides any link beyond it.
