@@ -4,8 +4,8 @@ package raftnode
 // is then one fault from an outage for as long as the load lasts. So the leader slows the writers, by these rules:
 //
 //  1. Only a member that has needed a catch-up counts, while it takes the log and until it is level.
-//  2. It is judged after each reviewTime, or sooner after reviewBytes of writes. If it has applied under 9/8 of what
-//     was written, writers get half of what it applies. It is then level in twice the time that it needs by itself.
+//  2. It is judged after each reviewTime, or sooner after reviewBytes of writes. If it gains too little to be level
+//     within levelTime, writers get half of what it applies. It is then level in twice the time that it needs alone.
 //  3. Nobody is slowed for one that is silent, or that applies under half of what the writers wrote before.
 //     So they keep a quarter of that at least, and never less than leastWriteLimit.
 //  4. Writers are slowed for slowdownAllowance at most, and in the long run for one part in slowdownShare of the time.
@@ -90,7 +90,7 @@ func (l *laggard) judge(now time.Time, own, leader appliedTotal, left time.Durat
 	gap := (float64(leader.index) - float64(own.index)) * bytes / float64(max(own.index-l.own.index, 1))
 	l.since, l.own, l.leader = now, own, leader
 	if l.limit == 0 {
-		if applied >= written*9/8 {
+		if gap <= (applied-written)*levelTime.Seconds() {
 			return
 		}
 		l.unslowed = written

@@ -67,7 +67,7 @@ func steadily(speed float64) func(time.Duration) float64 {
 }
 
 func TestWritersAreSlowedUntilAMemberThatCannotGainIsLevel(t *testing.T) {
-	for _, speed := range []float64{60 * mb, raceLoad, 110 * mb} {
+	for _, speed := range []float64{60 * mb, raceLoad, 125 * mb} {
 		got := race{speed: steadily(speed)}.run(5 * time.Minute)
 		want := reviewTime + time.Duration(2*(raceGap+reviewBytes)/speed)*time.Second
 		if got.level == 0 || got.level > want {
@@ -81,7 +81,7 @@ func TestWritersAreSlowedUntilAMemberThatCannotGainIsLevel(t *testing.T) {
 
 func TestWritersAreNotSlowedInVain(t *testing.T) {
 	for name, speed := range map[string]float64{
-		"gains": 120 * mb, "is dead": -1, "hangs": 0, "has a very slow disk or link": 45 * mb,
+		"gains": 135 * mb, "is dead": -1, "hangs": 0, "has a very slow disk or link": 45 * mb,
 	} {
 		if got := (race{speed: steadily(speed)}).run(time.Hour); got.slowed != 0 {
 			t.Errorf("writers were slowed for %v for a member that %s", got.slowed, name)
