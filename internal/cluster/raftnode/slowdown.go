@@ -3,7 +3,8 @@ package raftnode
 // A member that is as quick as the others never catches up under the highest load that they can take. The cluster
 // is then one fault from an outage for as long as the load lasts. So the leader slows the writers, by these rules:
 //
-//  1. Only a member that has needed a catch-up counts, while it takes the log and until it is level.
+//  1. Only a member that needs a catch-up after an absence counts, while it takes the log and until it is level.
+//     One that fell behind while it took the log is too slow for the load, and would only fall behind again.
 //  2. It is judged after each reviewTime, or sooner after reviewBytes of writes. If it gains too little to be level
 //     within levelTime, writers get half of what it applies. It is then level in twice the time that it needs alone.
 //  3. Nobody is slowed for one that is silent, or that applies under half of what the writers wrote before.
@@ -101,16 +102,41 @@ func (l *laggard) judge(now time.Time, own, leader appliedTotal, left time.Durat
 	}
 }
 
+// An attendance is what the leader has seen of one member's acknowledgements.
+type attendance struct {
+	match uint64
+	// moved is when it last acknowledged more, or lacked nothing. It was last absent at missed.
+	moved, missed time.Time
+}
+
+// note reports whether the member is taking the log, which ends at last.
+func (a *attendance) note(now time.Time, p tracker.Progress, last uint64, heard bool) bool {
+	if p.Match != a.match || p.Match == last {
+		a.match, a.moved = p.Match, now
+	}
+	present := heard && p.State != tracker.StateSnapshot && now.Sub(a.moved) < leastAbsence
+	if !present {
+		a.missed = now
+	}
+	return present
+}
+
 // laggards returns what each has applied. It is called inside drive.
-func (n *Node) laggards(status raft.BasicStatus) map[uint64]appliedTotal {
-	if status.RaftState != raft.StateLeader || len(n.catchUps.running)+len(n.slowdown.laggards) == 0 {
+func (n *Node) laggards(now time.Time, status raft.BasicStatus) map[uint64]appliedTotal {
+	known := n.attendances
+	n.attendances = nil
+	if status.RaftState != raft.StateLeader {
 		return nil
 	}
+	n.attendances = make(map[uint64]attendance, len(known))
 	behind, reports := map[uint64]appliedTotal{}, n.peers.recent(health.ReportLifetime)
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		r, heard := reports[id]
-		returning := n.catchUps.running[id] != nil || n.slowdown.laggards[id] != nil
-		if !heard || !returning || p.State != tracker.StateReplicate {
+		a := known[id]
+		present := a.note(now, p, n.Store.LastIndex(), heard)
+		n.attendances[id] = a
+		returned := n.catchUps.running[id] != nil && now.Sub(a.missed) < reviewTime
+		if !present || !returned && n.slowdown.laggards[id] == nil {
 			return
 		}
 		if !r.Vitals.Following || n.Store.Log.Weight(r.Applied, status.Applied) > levelBytes {
@@ -122,7 +148,8 @@ func (n *Node) laggards(status raft.BasicStatus) map[uint64]appliedTotal {
 
 // reviewSlowdown is called inside drive, about once a heartbeat.
 func (n *Node) reviewSlowdown(status raft.BasicStatus) {
-	n.slowdown.review(time.Now(), appliedTotal{status.Applied, n.appliedBytes}, n.laggards(status))
+	now := time.Now()
+	n.slowdown.review(now, appliedTotal{status.Applied, n.appliedBytes}, n.laggards(now, status))
 	limit := n.slowdown.limit
 	switch before := n.writeLimit.Swap(limit); {
 	case before == 0 && limit != 0:

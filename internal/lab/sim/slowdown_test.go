@@ -57,6 +57,13 @@ func (o operator) writeLimit(m *machine) float64 {
 	return metrics["swapline_write_limit_bytes_per_second"]
 }
 
+func (o operator) slowsWritersWithin(leader *machine, d time.Duration) bool {
+	for began := time.Now(); o.writeLimit(leader) == 0 && time.Since(began) < d; {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return o.writeLimit(leader) != 0
+}
+
 // Promises: swap-4, lease-4.
 func TestWritersWaitForAVoterWhoseLinkCarriesNoMoreThanTheyWrite(t *testing.T) {
 	playStory(t, 0, func(o operator) {
@@ -88,15 +95,9 @@ func TestWritersDoNotWaitForAVoterThatIsFarTooSlowOrFails(t *testing.T) {
 		leader, behind := o.machines[0], o.machines[2]
 		o.makeLeader(leader, o.voters())
 		defer o.writeFullLoad(leader, 100<<10)()
-		slowedWithin := func(d time.Duration) bool {
-			for began := time.Now(); o.writeLimit(leader) == 0 && time.Since(began) < d; {
-				time.Sleep(100 * time.Millisecond)
-			}
-			return o.writeLimit(leader) != 0
-		}
 
 		o.returnOver(leader, behind, fullLoad)
-		o.require(slowedWithin(15*time.Second), "writers were not slowed for a voter that could catch up")
+		o.require(o.slowsWritersWithin(leader, 15*time.Second), "writers were not slowed for a voter that could catch up")
 		behind.Pause()
 		time.Sleep(2500 * time.Millisecond)
 		o.require(o.writeLimit(leader) == 0, "writers are slowed for a voter that is silent")
@@ -104,6 +105,21 @@ func TestWritersDoNotWaitForAVoterThatIsFarTooSlowOrFails(t *testing.T) {
 		o.network.setLink(leader, behind, cluster.Link{BytesPerSecond: fullLoad * 9 / 20})
 		behind.Resume()
 		time.Sleep(time.Second)
-		o.require(!slowedWithin(15*time.Second), "writers are slowed for a voter that takes under half of what they write")
+		o.require(!o.slowsWritersWithin(leader, 15*time.Second), "writers are slowed for a voter that is far too slow")
+	})
+}
+
+// It would be behind again as soon as it was level.
+func TestWritersDoNotWaitForAVoterThatFellBehindWithoutBeingAway(t *testing.T) {
+	playStory(t, 0, func(o operator) {
+		o.install(torture.Load{})
+		leader, slow := o.machines[0], o.machines[2]
+		o.makeLeader(leader, o.voters())
+		time.Sleep(10 * time.Second) // until the change of leader is no recent absence
+		defer o.writeFullLoad(leader, 100<<10)()
+		o.network.setLink(leader, slow, cluster.Link{BytesPerSecond: fullLoad * 6 / 10})
+		o.require(!o.slowsWritersWithin(leader, 30*time.Second), "writers are slowed")
+		gap := leader.self().Status().Revision - slow.self().Status().Revision
+		o.require(gap > 200, "the voter is only %d revisions behind", gap)
 	})
 }

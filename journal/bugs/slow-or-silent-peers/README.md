@@ -48,3 +48,4 @@
 | [failing-spare-is-chosen-for-ever](failing-spare-is-chosen-for-ever.md) | A spare that could not take a place was chosen again and again | fixed |
 | [spare-with-a-hung-disk-blocks-the-other-spares](spare-with-a-hung-disk-blocks-the-other-spares.md) | A spare whose disk hung as a learner blocked every other spare | fixed |
 | [deposed-leader-that-swaps](deposed-leader-that-swaps.md) | A deposed leader that swaps leaves its own write unknown | open |
+| [degraded-voter-slows-writers-again-and-again](degraded-voter-slows-writers-again-and-again.md) | A voter on a degraded link had writers slowed again and again | fixed |

@@ -21,6 +21,7 @@ It is in `raftnode/slowdown.go`. After each 10 s, or 512 MiB of writes, the lead
 | Half | The gap then closes in twice the time that the member needs by itself. A milder limit sheds the same bytes in all, over a longer time |
 | 10 s, or 512 MiB | A wave of writes or a slow spell of a disk must not bring it on. But the log that peers hold is 2 GiB at least, which a quick cluster writes in seconds |
 | A minute | The first rule (238f78dd) asked only for 9/8 of the writes' rate. A voter on a full disk then gained a quarter, and was still behind after 100 s: see below. A replay on a small cloud volume takes about 45 s, and must slow nobody |
+| Only after an absence | At first any catch-up counted, and [one degraded link had a moderate load refused again and again](../../bugs/slow-or-silent-peers/degraded-voter-slows-writers-again-and-again.md). A transfer is an absence too, so a member that the rule misses has it after one swap |
 | Only after a catch-up | A slow applier whose log is level counts in every majority, and [a file overtakes it](a-swap-that-ends.md#a-slow-applier) |
 | Not during a transfer | The log is held for that. The writers' limit could not be derived from it either |
 | Not for a member that applies under half of the load | It would soon be behind again. This covers the dead, the hung, and very slow disks and links, and leaves writers a quarter at worst |
