@@ -39,9 +39,9 @@ type accountCopier struct {
 	mu sync.Mutex
 	// deleted has the stamp at which each user went, of those that a snapshot under way may still have.
 	deleted map[string]uint64
-	// tally is under mu. passwordsSent counts the changes of passwords through this leader that it has yet to be given.
-	tally         tally
-	passwordsSent atomic.Int64
+	// tally and copiedCalls are under mu. The latter is from before the snapshot whose passwords the mirror has.
+	tally       tally
+	copiedCalls callCount
 }
 
 func newAccountCopier(m *mirror) *accountCopier {
@@ -56,6 +56,9 @@ func (a *accountCopier) copyPermissions(ctx context.Context) error {
 		return err
 	}
 	a.seenStamp.Store(stamp)
+	if a.awaitsSnapshot(stamp) {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, permissionsLimit)
 	defer cancel()
 	theirs, exact, err := a.etcd.Rights(ctx)
@@ -114,6 +117,9 @@ func (a *accountCopier) storeAccountsOf(ctx context.Context, s snapshot, doubts 
 		return err
 	}
 	a.copiedAfter.Store(doubts)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.copiedCalls, a.tally.waits = s.calls, false
 	return nil
 }
 
@@ -127,17 +133,12 @@ func (a *accountCopier) storeListing(ctx context.Context, theirs auth.Accounts, 
 		return err
 	}
 	own.complete(theirs)
-	mayHide, err := a.mayHidePassword(own, theirs, exact)
+	mayHide, err := a.mayHidePassword(ctx, own, theirs, exact)
 	if err != nil {
 		return err
 	}
-	if stamp > etcd.StampOf(own.Accounts) || !mayHide { // or else it is listed again only to see whether it stays
-		if err := a.adopt(ctx, own, theirs); err != nil {
-			return err
-		}
-	}
-	if mayHide {
-		return nil
+	if err := a.adopt(ctx, own, theirs); err != nil || mayHide {
+		return err
 	}
 	return a.update(ctx, func(r *state.Migration) error { r.Rights = stamp; return nil })
 }
@@ -153,7 +154,6 @@ func (a *accountCopier) storeWhole(ctx context.Context, theirs auth.Accounts) er
 	} else if stamp < etcd.StampOf(own.Accounts) {
 		return a.storePasswords(ctx, own, theirs)
 	}
-	a.passwordsSent.Store(0)
 	a.tally = tally{listed: stamp}
 	if err := a.adopt(ctx, own, theirs); err != nil {
 		return err

@@ -144,14 +144,9 @@ func (p *proxy) call(ctx context.Context, c state.Credential, request proto.Mess
 	if question, ok := request.(*pb.LeaseTimeToLiveRequest); ok {
 		return p.etcd.TimeToLive(ctx, question)
 	}
-	_, setsPassword := request.(*pb.AuthUserChangePasswordRequest)
-	if setsPassword {
-		p.accounts.passwordsSent.Add(1)
-	}
+	ended := p.ownCalls.begin(request)
 	reply, err := etcd.CallFor[etcd.Reply](ctx, p.etcd, request, func() error { return p.checkRights(ctx, c, request) })
-	if setsPassword && err != nil {
-		p.accounts.passwordsSent.Add(-1)
-	}
+	ended(err)
 	return reply, err
 }
 

@@ -24,6 +24,7 @@ import (
 type mirror struct {
 	opts     Options
 	etcd     *etcd.Cluster
+	ownCalls ownCalls
 	active   atomic.Bool
 	record   atomic.Pointer[record]
 	progress progress
@@ -223,6 +224,8 @@ type snapshot struct {
 	backup.EtcdSnapshot
 	// mayBeRestored is set unless its member is known to have run all along since it had the mirror's history.
 	mayBeRestored bool
+	// calls had ended before it was asked for.
+	calls callCount
 }
 
 func (m *mirror) withSnapshot(
@@ -233,14 +236,14 @@ func (m *mirror) withSnapshot(
 		return err
 	}
 	defer file.Close()
-	buffer := bufio.NewWriterSize(file, entryBytes)
+	buffer, calls := bufio.NewWriterSize(file, entryBytes), m.countEndedCalls(ctx)
 	mayHaveGoneBack, err := m.etcd.Snapshot(ctx, buffer, progress)
 	if err := cmp.Or(err, buffer.Flush()); err != nil {
 		return fmt.Errorf("fetch a snapshot: %w", err)
 	}
 	inDoubt := m.cleared.Load() < m.etcd.Doubts() // or else no connection has broken since the last comparison
 	return backup.ReadEtcd(ctx, fmt.Sprint("/proc/self/fd/", file.Fd()), func(s backup.EtcdSnapshot) error {
-		return read(snapshot{s, inDoubt && mayHaveGoneBack})
+		return read(snapshot{s, inDoubt && mayHaveGoneBack, calls})
 	})
 }
 

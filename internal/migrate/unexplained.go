@@ -1,16 +1,19 @@
 package migrate
 
 // No call of etcd's shows that a password has changed, but its auth revision counts that change like any other.
-// So a listing that accounts for fewer changes than were counted may hide one. While there are tokens to end,
-// such a listing does not count as a copy of its stamp, and all that waits for rights waits for a snapshot.
+// So a listing that accounts for fewer changes than were counted may hide one. It may also hide a grant that was
+// repeated, or a change that was undone, and etcd's counts of calls tell those apart.
 //
-// A listing that further changes have overtaken counts all the same. Changes that undo each other look like those of
-// passwords, and while they keep coming, no snapshot would ever be new enough.
+// If they show a call that ends a password, and there are tokens to end, the listing does not count as a copy of its
+// stamp. All that waits for rights then waits for a snapshot. That stops every client, so it is never done on a guess.
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swapline/swapline/internal/migrate/etcd"
@@ -23,12 +26,47 @@ type tally struct {
 	listed uint64
 	// ahead is how many were shown early, by a listing that later changes overtook.
 	ahead int
-	// unexplained is the stamp that a snapshot must reach.
+	// unexplained is the stamp of the last that showed too few.
 	unexplained uint64
+	// waits is set while the last waits for the next snapshot.
+	waits bool
+}
+
+// ownCalls counts this replica's calls of the kinds in [etcd.PasswordCalls], less those that have failed.
+// Such a change is not acknowledged before the mirror has it, so nobody else need wait.
+type ownCalls struct{ begun, ended atomic.Int64 }
+
+func (c *ownCalls) begin(request proto.Message) (end func(error)) {
+	switch request.(type) {
+	case *pb.AuthUserChangePasswordRequest, *pb.AuthUserDeleteRequest:
+	default:
+		return func(error) {}
+	}
+	c.begun.Add(1)
+	return func(err error) {
+		if err == nil {
+			c.ended.Add(1)
+		} else {
+			c.begun.Add(-1)
+		}
+	}
+}
+
+// A callCount has etcd's count of all such calls, and how many were this replica's.
+type callCount struct {
+	all etcd.PasswordCalls
+	own int64
+}
+
+func (m *mirror) countEndedCalls(ctx context.Context) callCount {
+	all := m.etcd.PasswordCalls(ctx)
+	return callCount{all, m.ownCalls.ended.Load()}
 }
 
 // mayHidePassword reports whether a listing must wait for a snapshot. It needs a.mu.
-func (a *accountCopier) mayHidePassword(own roster, theirs auth.Accounts, exact bool) (bool, error) {
+func (a *accountCopier) mayHidePassword(
+	ctx context.Context, own roster, theirs auth.Accounts, exact bool,
+) (bool, error) {
 	t, record, copied := &a.tally, a.record.Load(), etcd.StampOf(own.Accounts)
 	if copied != t.listed { // another leader has listed since, and left its stamp out of the record if it had to wait
 		*t = tally{}
@@ -36,21 +74,33 @@ func (a *accountCopier) mayHidePassword(own roster, theirs auth.Accounts, exact 
 			t.unexplained = copied
 		}
 	}
-	// A password that is changed through this cluster is not acknowledged before the snapshot, so nobody else waits.
-	t.ahead += own.leastChangesTo(theirs) + int(a.passwordsSent.Swap(0)) - int(theirs.Revision-own.Revision)
-	t.listed = etcd.StampOf(theirs)
+	t.ahead += own.leastChangesTo(theirs) - int(theirs.Revision-own.Revision)
+	t.listed, t.waits = etcd.StampOf(theirs), false
 	if t.ahead < 0 {
 		t.unexplained = t.listed
 	}
 	if t.ahead < 0 || exact {
 		t.ahead = 0
 	}
-	if !exact || !own.Enabled || !theirs.Enabled || t.unexplained <= record.Passwords {
+	if !own.Enabled || !theirs.Enabled || t.unexplained <= record.Passwords {
 		return false, nil
 	}
 	view := a.pin()
-	defer view.Release()
-	return auth.HasSessions(view)
+	hasTokens, err := auth.HasSessions(view)
+	view.Release()
+	if !hasTokens {
+		return false, err
+	}
+	calls := a.etcd.PasswordCalls(ctx).Since(a.copiedCalls.all)
+	t.waits = calls > a.ownCalls.begun.Load()-a.copiedCalls.own
+	return t.waits, nil
+}
+
+// awaitsSnapshot reports whether a stamp has been listed, and another listing of it would only have to wait too.
+func (a *accountCopier) awaitsSnapshot(stamp uint64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.tally.waits && a.tally.listed == stamp
 }
 
 // leastChangesTo counts the calls that it takes to make r equal to theirs, if no user of r's gets another password.

@@ -58,9 +58,13 @@ func newInterceptedMove(t *testing.T, size int) (*move, *interceptor) {
 
 // intercept starts the new cluster, with an interceptor on its way to etcd.
 func (m *move) intercept(size int, flags ...string) *interceptor {
-	between := &interceptor{etcd: m.etcd.Node(0).Conn(), life: m.ctx}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	m.check(err)
+	return m.interceptOn(listener, size, flags...)
+}
+
+func (m *move) interceptOn(listener net.Listener, size int, flags ...string) *interceptor {
+	between := &interceptor{etcd: m.etcd.Node(0).Conn(), life: m.ctx}
 	server := grpc.NewServer(grpc.UnknownServiceHandler(between.pass))
 	go func() { _ = server.Serve(listener) }()
 	m.t.Cleanup(server.Stop)

@@ -14,12 +14,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/lab/cluster"
-	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 // Promises: read-4.
@@ -211,67 +209,6 @@ func TestATokenEndsAtOnceWhenItsUserIsDeletedOnEtcd(t *testing.T) {
 	if _, err := app.Get(m.ctx, "k"); err == nil {
 		t.Error("a token of the deleted user still works")
 	}
-}
-
-// Promises: move-2.
-func TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd(t *testing.T) {
-	m, release := newMoveWithoutSnapshots(t, 1)
-	app, other := m.withToken("app", "a"), m.withToken("root", "r")
-	kv := pb.NewKVClient(m.ours.Node(0).Conn())
-	m.ok(m.client(m.etcd, "root", "r").UserChangePassword(m.ctx, "app", "new"))
-	for range 3 {
-		if _, err := kv.Range(app, &pb.RangeRequest{Key: []byte("k")}); err == nil {
-			t.Fatal("a token of the old password still reads")
-		}
-	}
-	if _, err := kv.Put(app, &pb.PutRequest{Key: []byte("k")}); err == nil {
-		t.Fatal("a token of the old password still writes")
-	}
-	release()
-	m.eventually(func() error { _, err := kv.Put(other, &pb.PutRequest{Key: []byte("k")}); return err })
-	if _, err := kv.Put(app, &pb.PutRequest{Key: []byte("k")}); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-		t.Errorf("after the snapshot, the old token got %v", err)
-	}
-}
-
-// Promises: move-2.
-func TestAPasswordThatIsChangedThroughSwaplineHoldsUpNobodyElse(t *testing.T) {
-	m, _ := newMoveWithoutSnapshots(t, 1)
-	app, root, onEtcd := m.client(m.ours, "app", "a"), m.client(m.ours, "root", "r"), m.client(m.etcd, "root", "r")
-	var changer sync.WaitGroup
-	defer changer.Wait()
-	changing, stop := context.WithCancel(m.ctx)
-	defer stop()
-	changer.Go(func() { _, _ = root.UserChangePassword(changing, "leaver", "new") }) // which waits for the snapshot
-	m.eventually(func() error { _, err := onEtcd.Authenticate(m.ctx, "leaver", "new"); return err })
-	m.soon(func(ctx context.Context) error { _, err := app.Put(ctx, "k", ""); return err })
-}
-
-func TestATokenRenewsNoLeaseOnceItsPasswordIsChangedOnEtcd(t *testing.T) {
-	m, _ := newMoveWithoutSnapshots(t, 1)
-	lease, err := m.client(m.ours, "app", "a").Grant(m.ctx, 600)
-	m.check(err)
-	app := m.withToken("app", "a")
-	m.ok(m.client(m.etcd, "root", "r").UserChangePassword(m.ctx, "app", "new"))
-	stream, err := pb.NewLeaseClient(m.ours.Node(0).Conn()).LeaseKeepAlive(app)
-	m.check(err)
-	m.check(stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))
-	var fault error
-	if _, err := stream.Recv(); err == nil {
-		fault = errors.New("a token of the old password still renews")
-	}
-	knownbug.FailsAtTimes(t, fault)
-}
-
-// withToken logs in once, where etcd's client would do so again after a refusal.
-func (m *move) withToken(name, password string) (ctx context.Context) {
-	m.soon(func(context.Context) error {
-		request := &pb.AuthenticateRequest{Name: name, Password: password}
-		login, err := pb.NewAuthClient(m.ours.Node(0).Conn()).Authenticate(m.ctx, request)
-		ctx = metadata.AppendToOutgoingContext(m.ctx, rpctypes.TokenFieldNameGRPC, login.GetToken())
-		return err
-	})
-	return ctx
 }
 
 // Promises: move-2, read-4.

@@ -8,16 +8,24 @@
 
 **Cause.** Only a snapshot has the hashes. A listing of users and roles looked the same as before, and counted as a copy of the change.
 
-**Fix.** etcd's auth revision counts every change. The leader counts the fewest calls that explain a listing, and adds the passwords that it has changed itself. If etcd has counted more, and any token exists, the listing does not count until a snapshot has come.
-So requests wait for that as they do for a listing. No token ends but the right ones, and nobody has to log in again. A new leader sees the wait in the record, whose stamp is behind the users'.
+**Fix.** etcd's auth revision counts every change. The leader counts the fewest calls that explain a listing. If etcd has counted more, and any token exists, it reads the members' metrics, which count calls by method.
+If those show a `UserChangePassword` or a `UserDelete` since the last snapshot began that was not its own, the listing does not count until a snapshot has come. Requests wait for that as they do for a listing.
+No token ends but the right ones, and nobody has to log in again. A new leader sees the wait in the record, whose stamp is behind the users'.
 
-**What [the earlier verdict](../../decisions/operations/rights-before-the-cut.md#what-is-left) had missed.** It weighed holding requests for every change that might be a password's. Counting clears the usual ones, and a count that is lost in an election only costs one wait.
+**What [the earlier verdict](../../decisions/operations/rights-before-the-cut.md#what-is-left) had missed.** It weighed holding requests for every change that might be a password's. The two counts clear nearly all of those.
+
+**A try that failed.** 3b5b6c0e went by the auth revision alone. But etcd also counts the grant of a permission that a role has already, as configuration tools repeat it.
+A model-run test did that through Swapline every 2 s, with 200 MB in etcd behind 400 Mbit/s. In 25 s, 1 put was answered and 10 timed out, where 44 had been answered before. With the metrics, 47 were, and none failed.
+Counting only the leader's own changes would have left that outage for a grant that is repeated on etcd.
 
 **What is left.**
 
-- A listing that further changes overtake counts all the same. A role that is added and deleted between two listings looks just like two changes of passwords. While that goes on, a token can be trusted only on a guess or not at all, and `TestWritesNeedNoSnapshotWhileRolesKeepChanging` requires service. The wait begins with the first listing that nothing overtakes.
+- A change at a member whose metrics cannot be read, or that has restarted since. To wait whenever that is possible would let a repeated grant stop the store while one member is down.
 - Keep-alives and serializable reads take the old token until the snapshot. They show nothing newer than the change. To hold keep-alives for a snapshot would end everybody's leases.
 
-**Cost.** After a change on etcd that a listing does not show, all clients' writes, events and linearizable reads wait for one snapshot of etcd. Besides a password, that is a permission that is granted again, or a change that is undone at once. A fleet with only certificates waits for none, unless an operator has logged in lately.
+**Cost.** After a password is changed on etcd itself, all clients' writes, events and linearizable reads wait for one snapshot of etcd, and for good if that happens more often than a snapshot takes.
+They also wait once if a repeated grant meets a deletion on etcd within one snapshot's time, or is a new leader's first while the members have counted such calls. A fleet with only certificates waits for none, unless an operator has logged in lately.
+The metrics are read before each snapshot, and after each listing that leaves a change unexplained. A dark member adds 500 ms to that.
 
-**Tests.** `TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd` failed without the fix, and `TestAPasswordThatIsChangedThroughSwaplineHoldsUpNobodyElse` guards the other side. `TestATokenRenewsNoLeaseOnceItsPasswordIsChangedOnEtcd` is expected to fail.
+**Tests.** `TestATokenEndsAtOnceWhenItsPasswordIsChangedOnEtcd` failed without the fix, and `TestChangesThatNoListingShowsHoldUpNobodyUnlessTheyAreOfPasswords` with the first try. `TestAPasswordThatIsChangedThroughSwaplineHoldsUpNobodyElse` guards the leader's own changes.
+`TestATokenRenewsNoLeaseOnceItsPasswordIsChangedOnEtcd` and `TestATokenEndsAtOnceThoughEtcdsMetricsCannotBeRead` are expected to fail.
