@@ -95,3 +95,41 @@ A request takes under 0.2 ms of CPU, so nearly all of its time is waiting. The t
 - **Kubernetes' last ones are one watcher's backlog.** The returning replica owes one stream 6.5 s of events with their previous values, and sends them in 2.2 s. No other gate failed.
 - **When the host takes cores, the tail is single threads, while five or more cores are idle.** An applier that loses its core is 180 to 390 ms behind, the window then holds writes, and a round's reads are answered late.
 - **The CPU is still three to six times the limit.** In the direct fleet, a read's lookup and reply alone cost about 55 µs, against 11.
+
+## The swap of 8 GB under the full load
+
+`swapline bench --server-cpus 8-31 --load-cpus 0-7 --steady 10s --data 7200MB --swaps 2 --seed 91021`, once for each build, on a fresh virtual machine. No answer was wrong, and every gate passed.
+The third column has [the fixed rules](../decisions/load/fixed-rules-for-the-heap.md). Latencies are those of the second swap. One replica swaps, so its phases run side by side and have no tail of machines.
+
+| | Release 5 | Before (c44954ff) | After |
+|---|---|---|---|
+| **Catch-up,** s, of the two swaps. The limit is 3.1: 7.7 GB at the disk's best 2.5 GB/s | 4.9, 12.3 | 10.0, 10.7 | 7.3, 6.2 |
+| Staging the file | 4.4, 11.6 | 9.4, 10.1 | 6.9, 5.8 |
+| Of that, inside `pwrite`. With quick memory it takes 2.3 | 3.1, 4.1 | 4.9, 3.3 | 5.5, 2.8 |
+| Of that, waiting for the disk | 0.8, 6.9 | 4.0, 6.1 | 0.6, 2.0 |
+| Of that, waiting for the donor, or giving way | 0.5, 0.6 | 0.6, 0.7 | 0.7, 1.0 |
+| Finding a donor, the swap itself and the replay | 0.4, 0.7 | 0.6, 0.6 | 0.4, 0.4 |
+| **Read,** ms: typical and slowest 1%, steady | 2.0, 4.4 | 2.8, 5.4 | 2.2, 5.5 |
+| From the return on | 2.4, 7.2 | 3.2, 7.3 | 2.4, 7.0 |
+| **Write,** ms, steady | 4.6, 44 | 4.9, 8.7 | 5.0, 74 |
+| From the return on | 10, 70 | 9.7, 115 | 6.5, 66 |
+| **A replica's memory,** MB: steady; from the return on | 496; 534 | 873; 934 | 526; 540 |
+| CPU for a request, µs | 136 | 121 | 131 |
+| **The replicas' 24 cores:** steady; in the first swap's first 3 s | | | |
+| Computing | 6.1; 8.3 | 6.3; 5.6 | 6.6; 7.3 |
+| Sending and receiving | 2.7; 2.6 | 2.2; 1.9 | 2.3; 2.4 |
+| In the file system | 1.1; 2.2 | 0.9; 0.8 | 1.1; 2.3 |
+| Idle | 14.0; 10.9 | 14.7; 15.6 | 14.0; 12.0 |
+| Of the busy ones, the transfer at both ends | 3.5 | 1.0 | 3.0 |
+
+**Nine tenths of a catch-up are one goroutine that writes the new file, and the machine decides how long that takes.** The staging code has not changed since release 5.
+
+- **Memory.** The virtual machine gives free pages back to its host after 2 s, and pays for each again at first use. The same `pwrite`s took from 2.3 to 6.0 s.
+- **The disk** has [two speeds](../decisions/storage/sharing-the-disk.md), 2.5 GB/s and about 0.6. It turns slow by how much has been written lately, by anybody.
+- **When both are quick, the swap is at the disk's limit.** With three replicas and 5.4 GB, the new build caught up in 2.4 s against a limit of 2.2. Release 5 ran next, met the slow disk, and took 8.2.
+  A build of c44954ff with every controller off met it too, and took 15 s for the 8 GB.
+
+So the controllers cost the latency and the memory, but I could not show that they cost the catch-up. To be quicker than the slow disk, a swap would have to write less than the whole file, which needs another format.
+
+**A guess that did not hold.** Release 6's first swaps all spent 4.9 to 6.0 s in `pwrite`, and release 5's 2.3 and 3.1. I thought that release 6 caches its file in smaller pieces, which the new file's larger ones cannot reuse.
+In a trial outside the server, 1 GB took 0.35 s over small pieces and 0.32 over large ones, and smaller writes took longer. But memory was quick just then, so that difference is still unexplained.
