@@ -11,13 +11,18 @@ import (
 // are frequent, so their rate is the signal. Stages wait longer in a shortage
 // of processors: see shortage.go.
 const (
-	// MostLinger is the longest that any stage waits for company, unless processors are short.
+	// MostLinger is the longest that any stage waits for company, unless a fleet is connecting or processors are short.
 	MostLinger = time.Millisecond
 	// Lingering starts at lightRate requests a second for each processor, and is longest from heavyRate.
 	lightRate = 1000
 	heavyRate = 3000
 	// Processors past ampleProcessors do not count: they are probably shared with other replicas.
 	ampleProcessors = 4
+	// A fleet is connecting for rushLasts after rushRate connections a second. That takes a quarter more CPU
+	// for a few seconds, some of which batches of rushFactor times the size win back.
+	rushRate   = 400
+	rushLasts  = 500 * time.Millisecond
+	rushFactor = 3
 	// ratePeriod is how often the rate is measured.
 	ratePeriod = 50 * time.Millisecond
 )
@@ -27,7 +32,8 @@ var requests = rateMeter{crowds: make(chan struct{}), busy: new(busyMeter).recen
 // Linger returns how long a stage may wait to gather work: nothing at a light load, and at most MostLinger.
 func Linger() time.Duration { return requests.linger(time.Now()) }
 
-// Pace is Linger for the stages whose every batch wakes other replicas. It is longer while processors are short.
+// Pace is Linger for the stages whose every batch wakes other replicas.
+// It is longer while a fleet is connecting, and while processors are short.
 func Pace() time.Duration { return requests.pace(time.Now()) }
 
 // Short reports whether processors are so short that eager clients must wait for company too.
@@ -37,11 +43,11 @@ func Short(now time.Time) bool { return requests.widePace(now) > 0 }
 // It is a little under the front end's pace, so that what one pass has gathered need not wait again.
 func LeastSpacing() time.Duration { return requests.widePace(time.Now()) * 3 / 4 }
 
+// NoteConnection counts a client's new connection.
+func NoteConnection() { requests.connections.Add(1) }
+
 // NoteRequests counts the requests that have just been found, in so many visits to sockets.
 func NoteRequests(found, visits int, now time.Time) { requests.note(found, visits, now, Most) }
-
-// Tight reports whether so many of the processors are in use that a wait is probably for one of them.
-func Tight() bool { return requests.busy(time.Now()) > tightShare }
 
 // Crowds receives now and then while requests are frequent. Only one goroutine may use it.
 func Crowds() <-chan struct{} { return requests.crowds }
@@ -57,6 +63,9 @@ type rateMeter struct {
 
 	wait, wide atomic.Int64 // the last period's verdicts
 	expires    atomic.Int64 // when they stop holding, since epoch
+
+	connections atomic.Int64 // in this period
+	rushEnds    atomic.Int64 // since epoch
 }
 
 func (m *rateMeter) linger(now time.Time) time.Duration { return m.current(&m.wait, now) }
@@ -70,7 +79,13 @@ func (m *rateMeter) current(verdict *atomic.Int64, now time.Time) time.Duration 
 	return time.Duration(verdict.Load())
 }
 
-func (m *rateMeter) pace(now time.Time) time.Duration { return max(m.linger(now), m.widePace(now)) }
+func (m *rateMeter) pace(now time.Time) time.Duration {
+	pace := m.linger(now)
+	if m.rushing(now) {
+		pace *= rushFactor
+	}
+	return max(pace, m.widePace(now))
+}
 
 func (m *rateMeter) note(found, visits int, now time.Time, processors func() int) {
 	m.mu.Lock()
@@ -85,6 +100,9 @@ func (m *rateMeter) note(found, visits int, now time.Time, processors func() int
 	m.wait.Store(int64(ramp(rate, lightRate, heavyRate) * float64(MostLinger)))
 	m.wide.Store(int64(m.nextWidePace(float64(m.found)/period.Seconds(), now)))
 	m.expires.Store(int64(now.Sub(epoch) + 4*ratePeriod))
+	if float64(m.connections.Swap(0)) >= rushRate*period.Seconds() {
+		m.rushEnds.Store(int64(now.Sub(epoch) + rushLasts))
+	}
 	m.began, m.found, m.visits = now, 0, 0
 	if rate > lightRate {
 		select {

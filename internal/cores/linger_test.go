@@ -29,3 +29,21 @@ func TestLingeringFollowsTheRateOfRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestThePaceIsSlowerOnlyWhileAFleetConnectsToABusyReplica(t *testing.T) {
+	m := rateMeter{busy: idle}
+	now := time.Now()
+	for _, c := range []struct {
+		requests, connections int // in a second
+		want                  time.Duration
+	}{{20000, 100, MostLinger}, {20000, 1000, rushFactor * MostLinger}, {20000, 0, MostLinger}, {1000, 1000, 0}} {
+		for range 100 {
+			now = now.Add(10 * time.Millisecond)
+			m.connections.Add(int64(c.connections / 100))
+			m.note(c.requests/100, c.requests/100, now, func() int { return ampleProcessors })
+		}
+		if got := m.pace(now); got != c.want {
+			t.Errorf("%+v: the pace is %v", c, got)
+		}
+	}
+}

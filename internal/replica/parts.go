@@ -56,6 +56,9 @@ func (r *Replica) Memory() *memory.Pool { return r.memory }
 // Verdict says what this replica does with calls just now.
 func (r *Replica) Verdict() *health.Verdict { return r.monitor.Verdict() }
 
+// MissesVoter reports whether there are any [health.Judge.MissedVoters].
+func (r *Replica) MissesVoter() bool { return r.health.MissedVoters() > 0 }
+
 // ElectingWithin is [health.Monitor.ElectingWithin].
 func (r *Replica) ElectingWithin(d time.Duration) bool { return r.monitor.ElectingWithin(d) }
 

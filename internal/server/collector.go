@@ -46,11 +46,11 @@ const (
 )
 
 // paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
-func paceCollector(ctx context.Context, tlsConnections func() int64) {
+func paceCollector(ctx context.Context, tlsConnections func() int64, voterAway func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	p := &pacer{last: time.Now(), givenLimit: memory.Limit()}
+	p := &pacer{last: time.Now(), givenLimit: memory.Limit(), voterAway: voterAway}
 	defer p.set(heapPlan{})
 	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(mostConnectionRoom))
 	advised := !hugePagesOnRequest()
@@ -58,7 +58,7 @@ func paceCollector(ctx context.Context, tlsConnections func() int64) {
 		heap := p.measure()
 		heap.connections = tlsConnections()
 		plan := heap.plan(small, spare)
-		if plan.forConnections > smallHeap && !advised {
+		if plan.forFleet() && !advised {
 			p.prepareRoom(int64(2 * spare)) // the connections' room, and about as much for the rest of such a heap
 			advised = true
 		}
@@ -86,6 +86,8 @@ func nextCollection() <-chan struct{} {
 }
 
 type pacer struct {
+	voterAway  func() bool
+	absence    absence
 	givenLimit int64
 	plan       heapPlan // that is in force
 	last       time.Time
@@ -116,17 +118,47 @@ func (h heapSize) plan(small, spare float64) heapPlan {
 	return heapPlan{live: h.live, room: usual + added, forConnections: added}
 }
 
+// forFleet reports whether the connections are so many that their room is worth looking after.
+func (p heapPlan) forFleet() bool { return p.forConnections > smallHeap }
+
 // percent returns the plan's GOGC. It moves in steps, since a change stops the world.
 func (p heapPlan) percent() int {
 	const step, leastHeap = 10, 4 << 20
 	return max(int(100*p.room/max(p.live, leastHeap))/step*step, usualPercent)
 }
 
-// awaitCollection returns once one has ended. It reports false if ctx ends first.
+// An absence notices that a voter has been away for a while. Its clients will connect elsewhere, or return with it.
+type absence struct{ began, looked time.Time }
+
+// lasts takes whether one is away now. After a pause of this process all seem to be, so the count starts again.
+func (a *absence) lasts(away bool, now time.Time) bool {
+	if !away || now.Sub(a.looked) > noticedAbsence {
+		a.began = now
+	}
+	a.looked = now
+	return now.Sub(a.began) >= noticedAbsence
+}
+
+// needsRoomFreed reports whether garbage is taking the connections' room while a voter is away.
+func (p *pacer) needsRoomFreed(now time.Time) bool {
+	grown := float64(readMetrics(allocatedMetric)[0] - p.allocated)
+	return p.absence.lasts(p.voterAway(), now) && grown >= p.plan.room-p.plan.forConnections
+}
+
+// awaitCollection returns once one has ended, and starts it if the room is needed. It reports false if ctx ends first.
 func (p *pacer) awaitCollection(ctx context.Context) bool {
 	collected := nextCollection()
 	for {
+		var look <-chan time.Time
+		if p.plan.forFleet() {
+			look = time.After(heapPoll)
+		}
 		select {
+		case <-look:
+			if p.needsRoomFreed(time.Now()) {
+				runtime.GC()
+				return true
+			}
 		case <-memory.SwapsBegun():
 			plan := p.plan
 			plan.heldBeforeSwap = float64(heldMemory())

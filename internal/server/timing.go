@@ -6,6 +6,10 @@ import "time"
 const (
 	// collectionGap is the time between collections that pacing aims for.
 	collectionGap = 5 * time.Second
+	// heapPoll is how often the pacer of a fleet's heap looks how far it has grown.
+	heapPoll = 100 * time.Millisecond
+	// noticedAbsence is long enough for a replica that was paused to hear from its peers again.
+	noticedAbsence = time.Second
 )
 
 // For hugepages.go.
