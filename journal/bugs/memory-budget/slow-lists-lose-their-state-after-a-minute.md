@@ -8,5 +8,6 @@
 
 **Options that lost.** To hold that commit's sweep back is not enough. The applier drops a key's links to versions below the floor as it writes the key (`state/version.go`), so the commit could answer the list wrongly.
 To keep the overlays gives up the bound on memory. What is left is to end a flush just before a compaction that a list would not outlast, which needs a third layer of changes.
+Without that layer the applier would have to wait for a flush under way, and then for its own. Slow readers would so stop every write, which is worse than the list that fails.
 
 **Test.** `TestAListThatACompactionPassesAtOnceOutlastsAShortageOfMemory` (backend) is expected to fail.

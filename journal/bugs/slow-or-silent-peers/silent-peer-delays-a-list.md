@@ -20,6 +20,7 @@ A peer that was given up is not asked again until it is heard. It then counts as
 | A time limit on the call | A large list on a live peer would never finish |
 | Those limits alone | A link that delivers in bursts, or a starved peer, would have every list refused |
 | Limits that grow with the slowest recent ping | Pings come back behind the replies that were given up, so each retry added to the queue. A list over bursty links took 7 to 33 s in eight runs |
+| Refuse at 450 ms, but keep the reply for the retry | Not built. The retry needs a newer index than the kept reply has, unless nobody writes. So a link that halts for longer would still have every list refused |
 | Ask a second peer, and keep waiting for the first | Each call needs its own room for a piece, and a list still waits when all are silent |
 
 **Cost.** When every peer turns slow at once, a list or two are refused, and the replies that were given up still cross the links. Over links of 128 KiB/s that deliver 64 KiB at a time,
