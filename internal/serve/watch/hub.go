@@ -251,8 +251,7 @@ func (h *Hub) stop(cause error) {
 	h.idle.end()
 	h.tails.pins.Close()
 	h.shelf.clear()
-	h.Lender.grace.end()
-	h.Lender.backlogs.end()
+	h.Lender.close()
 }
 
 // advance takes the applier's batches. They make one delivery, so a hub that is late sends fewer responses.

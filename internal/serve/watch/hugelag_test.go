@@ -91,3 +91,19 @@ func TestNoHugeRevisionIsNamedToABorrowerOfRelease6(t *testing.T) {
 		}
 	})
 }
+
+// Promises: watch-11.
+func TestABorrowedHugeRevisionOutlastsACompaction(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fillHuge()
+		c := w.connect(nobody)
+		c.watch(watchOfHuge())
+		want := w.deleteHuge()
+		c.expect(want[:2]...)
+		time.Sleep(time.Second)
+		w.Do(&pb.CompactionRequest{Revision: w.Revision()})
+		w.level(w.local, w.helpers[0], w.helpers[1])
+		time.Sleep(2 * graceTime)
+		c.expect(want[2:]...)
+	})
+}

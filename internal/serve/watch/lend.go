@@ -126,7 +126,16 @@ type Lender struct {
 	grace   grace
 	// backlogs has the views of the latest answers with referrals. A borrower that cannot resolve one asks again.
 	backlogs grace
-	recent   recentKeys
+	// tails has a view for each revision whose pieces are being asked for.
+	tails  backend.Pins
+	recent recentKeys
+}
+
+// close lets go of every view, and keeps no more.
+func (l *Lender) close() {
+	l.grace.end()
+	l.backlogs.end()
+	l.tails.Close()
 }
 
 // newTurns lets a tenth of a second's requests come at once.

@@ -122,11 +122,14 @@ func (l *Lender) LendOutside(ctx context.Context, request []byte, claim *memory.
 	defer cancel()
 	awaitRoom := func(bytes int) error { return claim.Await(ctx, int64(bytes)) }
 	for asked := want.From; ; {
-		view := l.grace.pin(want.From, l.pin)
+		view := l.pinOutside(want)
 		mark := view.Mark()
 		reply, err := []byte(nil), errNoTail
 		if want.Tail != nil && want.From >= mark.Floor {
 			reply, err = want.answerForTail(ctx, view, awaitRoom)
+		}
+		if err == nil {
+			l.tails.Keep(uint64(want.From), view, max(want.From-1, mark.Floor), lentTailIdle)
 		}
 		if errors.Is(err, errNoTail) {
 			reply, err = want.answer(view, &l.recent, asked, hold.Err() == nil, awaitRoom)
@@ -140,6 +143,16 @@ func (l *Lender) LendOutside(ctx context.Context, request []byte, claim *memory.
 			_ = applied(hold, mark.Index+1)
 		}
 	}
+}
+
+// pinOutside prefers the view that a tail has been read from, so that no compaction ends a stream in the middle of one.
+func (l *Lender) pinOutside(want outsideWant) *backend.View {
+	if want.Tail != nil {
+		if view := l.tails.View(uint64(want.From)); view != nil {
+			return view
+		}
+	}
+	return l.grace.pin(want.From, l.pin)
 }
 
 // answer moves From over the revisions that have no event for the borrower, who asked from an earlier one.

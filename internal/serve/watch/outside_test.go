@@ -36,7 +36,7 @@ func newLinkedFixture(t *testing.T, link func(ctx context.Context, request []byt
 			return reply, errors.Join(err, link(ctx, request))
 		})
 	}()
-	t.Cleanup(func() { <-done; upstream.Lender.grace.end() })
+	t.Cleanup(func() { <-done; upstream.Lender.close() })
 	return linkedFixture{f, &upstream.Lender}
 }
 

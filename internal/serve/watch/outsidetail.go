@@ -1,7 +1,7 @@
 package watch
 
 // A revision that is too large for an excerpt reaches an outside watcher as a tail. The upstream measures it,
-// and each stream then asks for a piece at a time, as its client takes them. The upstream keeps nothing in between.
+// and each stream then asks for a piece at a time, as its client takes them. The upstream keeps only a view meanwhile.
 
 import (
 	"cmp"

@@ -56,6 +56,8 @@ const (
 	// graceTime is how long the view from before a compaction is kept, and mostGrace how many are.
 	graceTime = 3 * time.Second
 	mostGrace = 64
+	// lentTailIdle is how long the view of a tail is kept after the last request for a piece.
+	lentTailIdle = 30 * time.Second
 )
 
 // For move.go.

@@ -32,6 +32,8 @@ type world struct {
 	local   *member
 	leader  *member
 	helpers [2]*member
+	// leaderLends answers AskOutside.
+	leaderLends *Lender
 
 	leaderless, transferring atomic.Bool
 	noLoans                  atomic.Bool  // the leader gives an index, but no peer lends events
@@ -50,6 +52,8 @@ func inWorld(t *testing.T, test func(*world)) {
 		other := func() *member { return &member{Store: statetest.New(t)} }
 		w := &world{leader: other(), helpers: [2]*member{other(), other()}}
 		w.fixture = newFixture(t, time.Second)
+		w.leaderLends = &newLender(w.leader.Pin).Lender
+		t.Cleanup(w.leaderLends.close)
 		w.local = &member{Store: w.Store}
 		var tending sync.WaitGroup
 		tending.Go(func() { w.hub.Tend(t.Context(), w, electionTimeout) })
@@ -138,8 +142,8 @@ func (w *world) AskOutside(ctx context.Context, request []byte) ([]byte, error) 
 	if w.leader.down.Load() || w.noLoans.Load() {
 		return nil, errUnreachable
 	}
-	lender, claim := &newLender(w.leader.Pin).Lender, memory.NewPool(memory.ClientBytes).NewAccount().Claim()
-	return lender.LendOutside(ctx, request, &claim, appliedAtOnce)
+	claim := memory.NewPool(memory.ClientBytes).NewAccount().Claim()
+	return w.leaderLends.LendOutside(ctx, request, &claim, appliedAtOnce)
 }
 
 func (c *client) hasEnded() bool {
