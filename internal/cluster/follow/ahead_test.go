@@ -18,17 +18,17 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
-// startServer serves the disk, and returns a function that sends it a request.
-func startServer(t *testing.T, disk storetest.Disk, term uint64, position Position) func(request) (*peer.Conn, answer) {
+// feedFrom has a server for the disk accept a replica whose last entry is this one, in its leader's term.
+func feedFrom(t *testing.T, disk storetest.Disk, last epoch.TermBoundary) *peer.Conn {
 	network := peer.New(peer.Options{
 		Identity: func() peer.Identity { return peer.Identity{Cluster: storetest.Cluster, Member: 2} },
 		Logger:   slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	routes := route.NewTable()
-	routes.Set(route.Route{Leader: 1, Term: term})
+	routes.Set(route.Route{Leader: 1, Term: last.Term})
 	NewServer(ServerOptions{
 		Store: disk.Store, Network: network, Routes: routes, Health: healthtest.Judge(func() uint64 { return 0 }), Metrics: prometheus.NewRegistry(),
-		Position: func() Position { return position },
+		Position: func() Position { return Position{Path: []uint64{1}, Current: true} },
 	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	storetest.Must(t, err)
@@ -36,21 +36,13 @@ func startServer(t *testing.T, disk storetest.Disk, term uint64, position Positi
 	serving.Go(func() { _ = network.Serve(t.Context(), listener) }) // it ends with the test
 	t.Cleanup(func() { serving.Wait(); network.Close() })
 
-	return func(req request) (*peer.Conn, answer) {
-		conn, err := network.Dial(t.Context(), peer.Address{URL: "http://" + listener.Addr().String()}, peer.Feed)
-		storetest.Must(t, err)
-		t.Cleanup(func() { _ = conn.Close() })
-		storetest.Must(t, peer.WriteJSON(conn, req))
-		reply, err := peer.ReadJSON[answer](conn)
-		storetest.Must(t, err)
-		return conn, reply
-	}
-}
-
-// feedFrom has a server for the disk accept a replica whose last entry is this one, in its leader's term.
-func feedFrom(t *testing.T, disk storetest.Disk, last epoch.TermBoundary) *peer.Conn {
-	ask := startServer(t, disk, last.Term, Position{Path: []uint64{1}, Current: true})
-	conn, reply := ask(request{After: last.Index, History: epoch.Entry(last.Index, last.Term, 0), Newest: compat.Newest})
+	conn, err := network.Dial(t.Context(), peer.Address{URL: "http://" + listener.Addr().String()}, peer.Feed)
+	storetest.Must(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	history := epoch.Entry(last.Index, last.Term, 0)
+	storetest.Must(t, peer.WriteJSON(conn, request{After: last.Index, History: history, Newest: compat.Newest}))
+	reply, err := peer.ReadJSON[answer](conn)
+	storetest.Must(t, err)
 	storetest.Equal(t, "accepted", reply.Accepted, true)
 	return conn
 }

@@ -91,7 +91,7 @@ type answer struct {
 	TooOld bool
 	// Busy adds that the answerer is sending its file to another, so sources are on their way.
 	Busy bool
-	// Appointment is how long a replica that finds no other upstream should wait before it asks again.
+	// Appointment is how long a replica that wants a file should wait before it asks again.
 	Appointment time.Duration `json:"Turn"`
 	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
 	Beside, Below []string

@@ -34,7 +34,6 @@ func (b beat) routeThrough(sender peer.Address) route.Route {
 func (s *session) review(ctx context.Context) *feed {
 	// The top of a stale branch moves first, and takes the rest along.
 	stale, leaving, climbInterval := 0, 0, minClimbInterval
-	var appointment time.Time
 	calls := time.NewTicker(blockagePause)
 	defer calls.Stop()
 	for climbAt := time.Now().Add(about(climbInterval)); ; {
@@ -58,9 +57,6 @@ func (s *session) review(ctx context.Context) *feed {
 		}
 		if stale++; upstream.timely() {
 			stale = 0
-		}
-		if time.Now().Before(appointment) {
-			continue
 		}
 		look, find := s.newSearch(), s.look
 		switch depth := len(upstream.Path); {
@@ -95,7 +91,6 @@ func (s *session) review(ctx context.Context) *feed {
 			s.end(errBetter)
 			return better
 		}
-		appointment = time.Now().Add(look.appointment)
 		// A feed that is not being read is no loss, and without one, requests go through the stand-in.
 		if !upstream.Current && s.overtaken.Load() && look.standIn != nil {
 			s.end(errUnfit)

@@ -50,12 +50,12 @@ func partialRoom(cores, fanOut, whole int) int {
 	return min(partialPerCore*cores*max(places-whole, 0)/places, mostPartial)
 }
 
-// appointments spaces out the replicas that were declined, and will ask again.
+// appointments spaces out the replicas that will ask for a file again.
 type appointments struct{ last time.Time }
 
 // next gives out the first free one, as the wait until then.
-func (a *appointments) next(now time.Time, gap time.Duration) time.Duration {
-	wait := min(max(a.last.Sub(now), 0)+gap, lastAppointment)
+func (a *appointments) next(now time.Time) time.Duration {
+	wait := min(max(a.last.Sub(now), 0)+appointmentGap, lastAppointment)
 	a.last = now.Add(wait)
 	return wait
 }

@@ -12,14 +12,14 @@ func TestACrowdThatKeepsItsAppointmentsAsksAtASteadyRate(t *testing.T) {
 	start := time.Now()
 	due, asked := slices.Repeat([]time.Time{start}, crowd), 0
 	for now := start; now.Sub(start) < span; now = due[0] {
-		due = append(due[1:], now.Add(line.next(now, fileGap)))
+		due = append(due[1:], now.Add(line.next(now)))
 		asked++
 	}
-	if most := crowd + int(span/fileGap); asked > most || asked < most-crowd {
+	if most := crowd + int(span/appointmentGap); asked > most || asked < most-crowd {
 		t.Errorf("the crowd asked %d times, want just under %d", asked, most)
 	}
-	if wait := line.next(start.Add(2*span), fileGap); wait != fileGap {
-		t.Errorf("after the crowd has gone the wait is %v, want %v", wait, fileGap)
+	if wait := line.next(start.Add(2 * span)); wait != appointmentGap {
+		t.Errorf("after the crowd has gone the wait is %v, want %v", wait, appointmentGap)
 	}
 }
 
@@ -27,9 +27,9 @@ func TestThoseWhoIgnoreTheirAppointmentsDelayOthersOnlySoLong(t *testing.T) {
 	var line appointments
 	now := time.Now()
 	for range 100_000 {
-		line.next(now, fileGap)
+		line.next(now)
 	}
-	if wait := line.next(now, fileGap); wait != lastAppointment {
+	if wait := line.next(now); wait != lastAppointment {
 		t.Errorf("the wait is %v, want %v", wait, lastAppointment)
 	}
 }

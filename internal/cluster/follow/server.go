@@ -55,9 +55,8 @@ type Server struct {
 	// below have whole files.
 	below, partial []*downstream
 	// strained is when this replica last lagged while it fed others.
-	strained time.Time
-	// Those that only want a place do not wait behind those that want a file.
-	forFiles, forPlaces appointments
+	strained     time.Time
+	appointments appointments
 
 	framer framer
 	// others is what this replica has heard from its own upstream.
@@ -184,8 +183,6 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	d, reply := s.consider(conn.Remote, req)
 	if d != nil {
 		defer s.drop(d)
-	} else if reply.Appointment == 0 {
-		reply.Appointment = s.appointForPlace()
 	}
 	if peer.WriteJSON(conn, reply) != nil || d == nil {
 		return
@@ -208,13 +205,6 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	s.hearAcks(conn, d, resume)
 	cancel()
 	sending.Wait()
-}
-
-// appointForPlace limits how often a whole tree can ask, as it does while the voters have no leader.
-func (s *Server) appointForPlace() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.forPlaces.next(time.Now(), placeGap)
 }
 
 // turnAwayOutdated has a replica whose build is too old for the cluster log why.
@@ -275,7 +265,7 @@ func (s *Server) consider(from peer.Identity, req request) (*downstream, answer)
 	hasPlace := req.Brief || s.placesTaken() < room && !slices.Contains(reply.Beat.Path, id)
 	if !hasPlace || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
-			reply.Appointment = s.forFiles.next(time.Now(), fileGap)
+			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
 	}

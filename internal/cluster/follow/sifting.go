@@ -36,7 +36,7 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	reply.Busy = reply.TooOld && s.Sifter.Busy(id)
 	if !s.hasPartialPlace(id) || s.declines(req, reply) {
 		if reply.TooOld && req.TakesFile {
-			reply.Appointment = s.forFiles.next(time.Now(), fileGap)
+			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
 	}

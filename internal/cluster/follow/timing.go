@@ -63,9 +63,7 @@ const (
 	strainRest = time.Minute
 	// Replicas that wait for a file are given appointments this far apart, so a
 	// crowd of a thousand asks a voter no more often than one of forty.
-	fileGap = 10 * time.Millisecond
-	// placeGap lies between all other appointments. A question costs a TLS handshake, so they take under one core.
-	placeGap        = time.Millisecond
+	appointmentGap  = 10 * time.Millisecond
 	lastAppointment = 10 * time.Second
 )
 
