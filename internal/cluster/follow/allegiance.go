@@ -41,6 +41,7 @@ func clusterOfSeeds(ctx context.Context, s *search, seeds []string, store state.
 			continue
 		}
 		_ = o.feed.conn.Close()
+		s.noteAppointment(o.feed.answer)
 		cluster, theirs := o.feed.conn.Remote.Cluster, o.feed.answer.Store
 		if cluster == 0 {
 			continue // it is not in one yet

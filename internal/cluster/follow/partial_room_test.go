@@ -11,6 +11,7 @@ import (
 	"github.com/swapline/swapline/internal/cluster/sift"
 	"github.com/swapline/swapline/internal/compat"
 	"github.com/swapline/swapline/internal/cores"
+	"github.com/swapline/swapline/internal/node/datadir"
 	"github.com/swapline/swapline/internal/node/store"
 	"github.com/swapline/swapline/internal/node/store/storetest"
 	"github.com/swapline/swapline/internal/state"
@@ -76,4 +77,44 @@ func TestTheLastPartialReplicasGiveWayToAWholeOne(t *testing.T) {
 		s.below = nil
 		storetest.Equal(t, "it is told to leave once there is room again", toldToLeave(last), false)
 	})
+}
+
+// upstreamOfPartial returns a server with one whole downstream, and a function that has a partial replica ask it.
+func upstreamOfPartial(t *testing.T, fanOut int, below *downstream) (*Server, func(id uint64) answer) {
+	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+	s := &Server{ServerOptions: ServerOptions{Store: disk.Store, FanOut: fanOut}, below: []*downstream{below}}
+	s.Sifter = sift.New(disk.Store, prometheus.NewRegistry())
+	have := state.Milestone{}
+	have.Index = disk.Store.Applier.Applied()
+	req := request{Newest: compat.Newest, After: have.Index, Unfed: true, Part: &part{Have: have}}
+	return s, func(id uint64) answer {
+		_, reply := s.considerPartial(id, req, answer{Sifts: true, Beat: beat{Position: Position{Current: true}}})
+		return reply
+	}
+}
+
+// On a busy upstream the feeds that a replica has left take long to end, and each new one begins with a leap.
+func TestAPartialReplicaThatKeepsAskingAFullUpstreamHasAtMostTwoFeeds(t *testing.T) {
+	s, ask := upstreamOfPartial(t, 2, &downstream{})
+	room := uint64(partialRoom(cores.Most(), 2, 1))
+	for id := range room {
+		storetest.Equal(t, "accepted while there is room", ask(id+1).Accepted, true)
+	}
+	if reply := ask(room + 1); reply.Accepted || reply.Appointment == 0 {
+		t.Errorf("one more is accepted: %v, with an appointment in %v", reply.Accepted, reply.Appointment)
+	}
+	for range 5 {
+		ask(1)
+	}
+	storetest.Equal(t, "feeds", uint64(len(s.partial)), room+1)
+}
+
+func TestAReadReplicaTakesNoPartialOneWhileItSendsAFile(t *testing.T) {
+	receiver := &downstream{fetching: true, moved: time.Now().Add(time.Hour)} // so that it never counts as idle
+	s, ask := upstreamOfPartial(t, 2, receiver)
+	storetest.Equal(t, "a voter accepts", ask(1).Accepted, true)
+	storetest.Must(t, s.Store.UpdateIdentity(func(id *datadir.Identity) { id.ReadReplica = true }))
+	storetest.Equal(t, "a read replica accepts", ask(2).Accepted, false)
+	receiver.fetching = false
+	storetest.Equal(t, "it accepts once the file has arrived", ask(2).Accepted, true)
 }

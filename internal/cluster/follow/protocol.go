@@ -53,6 +53,9 @@ type request struct {
 	TakesFile bool
 	// Desperate also accepts those that are otherwise spared: the leader, and any that has just been too slow.
 	Desperate bool
+	// Unfed is set by a replica that has no feed meanwhile. It needs a stand-in, unless its search has found one.
+	// Releases 5 and 6 send neither, and take any replica for a stand-in.
+	Unfed, HasStandIn bool `json:",omitempty"`
 	// Brief asks for a second feed, of old entries, which needs no place in the tree.
 	Brief bool `json:",omitempty"`
 	// Unpacks says that the replica can take compressed entries. Release 5 compresses nothing without it.
@@ -67,6 +70,12 @@ type request struct {
 
 	// whole is History with all its epochs. It is sent only where the last few cannot show where a fork began.
 	whole epoch.History
+}
+
+// awaitsFile reports whether a replica that is declined will keep asking for a file. An empty one is given its
+// appointment from its first question on, since thousands may start at once, and each question costs a handshake.
+func (r request) awaitsFile(reply answer) bool {
+	return reply.TooOld && (r.TakesFile || r.Unfed && r.After == 0)
 }
 
 // answer accepts a request, or says where else to ask.
@@ -91,7 +100,9 @@ type answer struct {
 	TooOld bool
 	// Busy adds that the answerer is sending its file to another, so sources are on their way.
 	Busy bool
-	// Appointment is how long a replica that wants a file should wait before it asks again.
+	// Crowded adds that the answerer stands in for enough replicas: see guests.go.
+	Crowded bool `json:",omitempty"`
+	// Appointment is how long a replica that waits for a file, or a partial one for room, should wait to ask again.
 	Appointment time.Duration `json:"Turn"`
 	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
 	Beside, Below []string

@@ -50,7 +50,7 @@ func partialRoom(cores, fanOut, whole int) int {
 	return min(partialPerCore*cores*max(places-whole, 0)/places, mostPartial)
 }
 
-// appointments spaces out the replicas that will ask for a file again.
+// appointments spaces out the replicas that will ask again for a file, or for room that is not there yet.
 type appointments struct{ last time.Time }
 
 // next gives out the first free one, as the wait until then.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/swapline/swapline/internal/cluster/peer"
@@ -57,6 +58,8 @@ type search struct {
 	busy bool
 	// standIn is a replica that declined, but is current and so can pass requests up.
 	standIn *feed
+	// hasStandIn is set once no other would be preferred to that.
+	hasStandIn atomic.Bool
 	// appointment is the longest wait that any asked for.
 	appointment time.Duration
 	// leaderless counts the voters that knew of no leader, and mostLeaderless is set once that is a majority.
@@ -92,6 +95,10 @@ func (s *search) noteFailure(err error) {
 	if len(s.failed) < keptFailures {
 		s.failed = append(s.failed, err.Error())
 	}
+}
+
+func (s *search) noteAppointment(a answer) {
+	s.appointment = max(s.appointment, min(a.Appointment, lastAppointment))
 }
 
 // failures says why some replicas gave no answer.
@@ -178,8 +185,9 @@ func (s *search) settles(o outcome) bool {
 	_ = o.feed.conn.Close()
 	s.answered, s.anyCurrent = true, s.anyCurrent || a.Beat.Current
 	s.differs = s.differs || a.SameEntries && a.Beat.Current && len(a.Beside) > 0
-	if a.Beat.Current && !a.Forked && (s.standIn == nil || s.standIn.answer.Beat.Spared) {
+	if a.Beat.Current && !a.Forked && !a.Crowded && !s.hasStandIn.Load() {
 		s.standIn = o.feed
+		s.hasStandIn.Store(!a.Beat.Spared)
 	}
 	if len(a.Beside) > 0 {
 		s.voters++
@@ -195,7 +203,7 @@ func (s *search) settles(o outcome) bool {
 	if a.TooOld || a.Forked {
 		s.lacking++
 	}
-	s.appointment = max(s.appointment, min(a.Appointment, lastAppointment))
+	s.noteAppointment(a)
 	if o.level == len(s.levels)-1 {
 		s.levels = append(s.levels, level{})
 	}
@@ -222,6 +230,7 @@ func (s *search) report(ctx context.Context, url string, level int, to chan<- ou
 
 func (s *search) ask(ctx context.Context, url string) (*feed, error) {
 	req := s.request
+	req.HasStandIn = s.hasStandIn.Load()
 	f, err := s.send(ctx, url, req)
 	if err != nil || f.answer.Accepted || len(req.whole.Epochs) <= len(req.History.Epochs) {
 		return f, err

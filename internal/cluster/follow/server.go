@@ -57,6 +57,7 @@ type Server struct {
 	// strained is when this replica last lagged while it fed others.
 	strained     time.Time
 	appointments appointments
+	guests       guests
 
 	framer framer
 	// others is what this replica has heard from its own upstream.
@@ -93,7 +94,9 @@ func (d *downstream) idle() bool { return d.fetching && time.Since(d.moved) > fe
 
 // NewServer registers the feed service with the network, unless the replica is partial.
 func NewServer(o ServerOptions) *Server {
-	s := &Server{ServerOptions: o, Run: rand.Uint64() | 1, started: time.Now(), framer: framer{store: o.Store}}
+	s := &Server{
+		ServerOptions: o, Run: rand.Uint64() | 1, started: time.Now(), framer: framer{store: o.Store}, guests: guests{},
+	}
 	if !o.Store.Partial() {
 		o.Network.Handle(peer.Feed, s.serve)
 		o.Network.HandleCall(peer.CallBeat, s.serveBeat)
@@ -181,6 +184,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	}
 	req.Unpacks = req.Unpacks && conn.MayCompress()
 	d, reply := s.consider(conn.Remote, req)
+	s.considerGuest(conn.Remote.Member, req, &reply)
 	if d != nil {
 		defer s.drop(d)
 	}
@@ -244,9 +248,7 @@ func (s *Server) consider(from peer.Identity, req request) (*downstream, answer)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sendingFile := false
 	for _, d := range s.below {
-		sendingFile = sendingFile || d.fetching && !d.idle() && d.id != id
 		if !d.fetching && d.id != id && d.leadsTo(req.Within) {
 			reply.Below = append(reply.Below, d.url)
 		}
@@ -256,7 +258,7 @@ func (s *Server) consider(from peer.Identity, req request) (*downstream, answer)
 	}
 	oldest := s.Store.FirstIndex() - 1
 	reply.TooOld = req.After < oldest
-	reply.Busy = reply.TooOld && sendingFile
+	reply.Busy = reply.TooOld && s.sendsFile(id)
 	if !req.suits(reply.Beat) {
 		// A replica of that zone will soon have a file to give, if it is getting one here.
 		reply.Busy = slices.ContainsFunc(s.below, func(d *downstream) bool { return d.fetching && !d.idle() && d.id != id && d.zone == req.Within })
@@ -264,7 +266,7 @@ func (s *Server) consider(from peer.Identity, req request) (*downstream, answer)
 	}
 	hasPlace := req.Brief || s.placesTaken() < room && !slices.Contains(reply.Beat.Path, id)
 	if !hasPlace || s.declines(req, reply) {
-		if reply.TooOld && req.TakesFile {
+		if req.awaitsFile(reply) {
 			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
@@ -286,6 +288,11 @@ func (s *Server) declines(req request, reply answer) bool {
 	b := reply.Beat
 	spared := b.Spared || !reply.TooOld && time.Since(s.strained) < strainRest
 	return spared && !req.Desperate || !b.Current || b.Leaving || len(b.Path) >= maxDepth || reply.Busy || reply.TooOld && !req.TakesFile
+}
+
+// sendsFile reports whether a whole file is on its way to another than this replica. It needs mu.
+func (s *Server) sendsFile(id uint64) bool {
+	return slices.ContainsFunc(s.below, func(d *downstream) bool { return d.fetching && !d.idle() && d.id != id })
 }
 
 // placesTaken needs mu.

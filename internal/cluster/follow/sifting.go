@@ -34,8 +34,10 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	}
 	reply.TooOld = req.Part.Afresh || !s.Sifter.Reaches(req.Part.Have)
 	reply.Busy = reply.TooOld && s.Sifter.Busy(id)
-	if !s.hasPartialPlace(id) || s.declines(req, reply) {
-		if reply.TooOld && req.TakesFile {
+	// At a cold start every whole replica waits for the first few, which would otherwise each get a crowd at once.
+	full := !s.takesPartial(id) || s.Store.Identity().ReadReplica && s.sendsFile(id)
+	if full || s.declines(req, reply) {
+		if req.awaitsFile(reply) || full && req.Unfed {
 			reply.Appointment = s.appointments.next(time.Now())
 		}
 		return nil, reply
@@ -45,19 +47,28 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 	return d, reply
 }
 
-// hasPartialPlace gives the room to those that came first. A replica with a place keeps it. It needs mu.
-func (s *Server) hasPartialPlace(id uint64) bool {
+// placedPartial returns the oldest feeds, which have the places, and whether there is room for more. It needs mu.
+func (s *Server) placedPartial() (placed []*downstream, more bool) {
 	room := partialRoom(cores.Most(), s.FanOut, s.placesTaken())
+	return s.partial[:min(room, len(s.partial))], len(s.partial) < room
+}
+
+// takesPartial lets one new feed take the place of a replica's last, which may not be known to have ended. On a busy
+// upstream it can take long to end, so a replica that kept asking would otherwise have any number. It needs mu.
+func (s *Server) takesPartial(id uint64) bool {
+	placed, more := s.placedPartial()
 	isOwn := func(d *downstream) bool { return d.id == id }
-	return len(s.partial) < room || slices.ContainsFunc(s.partial[:room], isOwn)
+	first := slices.IndexFunc(placed, isOwn)
+	return more || first >= 0 && !slices.ContainsFunc(s.partial[first+1:], isOwn)
 }
 
 // giveNotice tells a partial replica that has lost its place to find another, and fails if that takes too long.
 func (s *Server) giveNotice(d *downstream, b *beat) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	placed, _ := s.placedPartial()
 	switch {
-	case s.hasPartialPlace(d.id):
+	case slices.ContainsFunc(placed, func(other *downstream) bool { return other.id == d.id }):
 		d.displaced = time.Time{}
 		return nil
 	case d.displaced.IsZero():

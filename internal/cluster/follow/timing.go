@@ -20,6 +20,12 @@ const (
 	complaintInterval = time.Minute
 )
 
+// For guests.go.
+const (
+	// guestTime is how long a guest's place outlasts its appointment. It covers the pause and the next search.
+	guestTime = 3 * time.Second
+)
+
 // For lag.go.
 const (
 	// lateAfter is the lag at which the reads that wait for a feed start to run out of time.
@@ -62,9 +68,9 @@ const (
 	// strainRest keeps others from climbing back into the places that a slow replica has just lost.
 	strainRest = time.Minute
 	// Replicas that wait for a file are given appointments this far apart, so a
-	// crowd of a thousand asks a voter no more often than one of forty.
+	// crowd of three thousand asks a voter no more often than one of forty.
 	appointmentGap  = 10 * time.Millisecond
-	lastAppointment = 10 * time.Second
+	lastAppointment = 30 * time.Second
 )
 
 // For search.go.

@@ -57,7 +57,7 @@ func (f *Follower) homeward() *search {
 func (f *Follower) lookHomeFirst(ctx context.Context, anywhere *search, since time.Time) (*search, *feed) {
 	if f.Zone != "" && anywhere.request.TakesFile {
 		home := f.homeward()
-		home.request.TakesFile, home.stagger = true, 0
+		home.request.TakesFile, home.request.Unfed, home.stagger = true, true, 0
 		if found := f.look(ctx, home); found != nil || home.busy && time.Since(since) < zoneTimeout {
 			return home, found
 		}

@@ -10,8 +10,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/swapline/swapline/internal/lab/cluster"
 	"github.com/swapline/swapline/internal/lab/torture"
 	"github.com/swapline/swapline/internal/state"
+	"github.com/swapline/swapline/internal/storage/vfs/fault"
 )
 
 func (o operator) metricSum(name string, machines ...*machine) (sum float64) {
@@ -88,5 +90,37 @@ func TestAPartialReplicaMakesWayForWholeOnesAndRefusesNoRead(t *testing.T) {
 			fed += partials
 		}
 		o.require(fed == 1, "%v replicas feed it", fed)
+	})
+}
+
+// The simulator has one core, so the voter stands in for eight. The rest refuse, and all serve once files arrive.
+func TestAVoterStandsInForOnlyAPartOfACrowd(t *testing.T) {
+	const crowd, guests = 14, 8
+	playSeeded(t, 1, 1, crowd, func(o operator) {
+		for _, m := range o.machines {
+			m.config.SnapshotCount, m.config.SnapshotCatchupEntries = 5, 5
+		}
+		o.install(torture.Load{})
+		voter, replicas := o.machines[0], o.machines[1:]
+		o.wipe(replicas...)
+		o.missFile(voter, replicas[0])
+		o.connect(replicas[:1], except(o.machines, replicas[0]), cluster.Link{})
+		saved := o.write(voter)
+		for _, m := range replicas {
+			m.disk.setPlan(stalledFetch)
+		}
+		o.start(replicas...)
+		time.Sleep(10 * time.Second)
+		answering := 0
+		for _, m := range replicas {
+			if o.call(func(ctx context.Context) error { return o.tryRead(ctx, m, saved) }) == nil {
+				answering++
+			}
+		}
+		o.require(answering == guests+1, "%d answer: want the guests, and the one that is being sent a file", answering)
+		for _, m := range replicas {
+			m.disk.setPlan(fault.Plan{})
+		}
+		o.read(o.write(voter), replicas...)
 	})
 }
