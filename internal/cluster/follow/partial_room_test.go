@@ -17,9 +17,13 @@ import (
 	"github.com/swapline/swapline/internal/state"
 )
 
+func voterRoom(fanOut, whole int) int {
+	return role{cores: cores.Most(), voter: true}.partialRoom(fanOut, whole)
+}
+
 // The whole tree below a small replica waits for it.
 func TestPartialReplicasCountAgainstAFullUpstreamsRoom(t *testing.T) {
-	const crowd = partialPerCore
+	const crowd = voterPartialPerCore
 	disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
 	s := &Server{ServerOptions: ServerOptions{Store: disk.Store, FanOut: 1}}
 	s.Sifter, s.below = sift.New(disk.Store, prometheus.NewRegistry()), []*downstream{{id: crowd + 1}}
@@ -36,17 +40,21 @@ func TestPartialReplicasCountAgainstAFullUpstreamsRoom(t *testing.T) {
 }
 
 func TestPartialReplicasHaveThePlacesThatWholeOnesLeave(t *testing.T) {
-	for _, c := range []struct{ cores, fanOut, whole, want int }{
-		{cores: 1, whole: 0, want: 64},
-		{cores: 1, whole: 1, want: 42},
-		{cores: 1, whole: 3, want: 0},
-		{cores: 1, whole: 4, want: 0}, // a voter
-		{cores: 2, whole: 4, want: 42},
-		{cores: 8, whole: 8, want: 256},
-		{cores: 8, fanOut: 2, whole: 1, want: 256},
-		{cores: 8, fanOut: 2, whole: 2, want: 0},
+	small, large := role{cores: 1}, role{cores: 8, voter: true}
+	for _, c := range []struct {
+		role
+		fanOut, whole, want int
+	}{
+		{role: small, whole: 0, want: 12},
+		{role: small, whole: 1, want: 8},
+		{role: small, whole: 3, want: 0},
+		{role: role{cores: 1, voter: true}, whole: 4, want: 48},
+		{role: role{cores: 2, voter: true}, whole: 4, want: 112},
+		{role: large, whole: 8, want: 256},
+		{role: large, fanOut: 2, whole: 1, want: 256},
+		{role: large, fanOut: 2, whole: 2, want: 0},
 	} {
-		if got := partialRoom(c.cores, c.fanOut, c.whole); got != c.want {
+		if got := c.partialRoom(c.fanOut, c.whole); got != c.want {
 			t.Errorf("%+v has room for %d", c, got)
 		}
 	}
@@ -55,12 +63,13 @@ func TestPartialReplicasHaveThePlacesThatWholeOnesLeave(t *testing.T) {
 func TestTheLastPartialReplicasGiveWayToAWholeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fanOut = 1 << 10 // so that any number of cores leaves some room, and not the most
-		s := &Server{ServerOptions: ServerOptions{FanOut: fanOut}}
-		for id := range uint64(partialRoom(cores.Most(), fanOut, 0)) {
+		disk := storetest.Found(t, store.Retention{}, state.Member{ID: 1})
+		s := &Server{ServerOptions: ServerOptions{Store: disk.Store, FanOut: fanOut}}
+		for id := range uint64(voterRoom(fanOut, 0)) {
 			s.partial = append(s.partial, &downstream{id: id + 1, partial: true})
 		}
 		first, last := s.partial[0], s.partial[len(s.partial)-1]
-		for partialRoom(cores.Most(), fanOut, len(s.below)) == len(s.partial) {
+		for voterRoom(fanOut, len(s.below)) == len(s.partial) {
 			s.below = append(s.below, &downstream{})
 		}
 		toldToLeave := func(d *downstream) bool {
@@ -96,7 +105,7 @@ func upstreamOfPartial(t *testing.T, fanOut int, below *downstream) (*Server, fu
 // On a busy upstream the feeds that a replica has left take long to end, and each new one begins with a leap.
 func TestAPartialReplicaThatKeepsAskingAFullUpstreamHasAtMostTwoFeeds(t *testing.T) {
 	s, ask := upstreamOfPartial(t, 2, &downstream{})
-	room := uint64(partialRoom(cores.Most(), 2, 1))
+	room := uint64(voterRoom(2, 1))
 	for id := range room {
 		storetest.Equal(t, "accepted while there is room", ask(id+1).Accepted, true)
 	}

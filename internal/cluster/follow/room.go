@@ -15,10 +15,11 @@ const (
 	mostFanOut           = 8
 	mostCompressedFanOut = 16
 
-	// A partial replica costs its upstream little beyond the requests that it passes up. These are for one that feeds
-	// no whole replica.
-	partialPerCore = 64
-	mostPartial    = 256
+	// A partial replica with a few clients costs its upstream about a quarter of what a whole one does.
+	partialPerPlace = 4
+	// A voter has more room for them than its link has for whole ones.
+	voterPartialPerCore = 64
+	mostPartial         = 256
 )
 
 // role is what decides how many read replicas a replica may feed.
@@ -45,9 +46,14 @@ func (r role) fanOut() int {
 
 // partialRoom returns how many partial replicas fit in the places that whole ones have left. Whole ones come first,
 // since each brings more room than it takes. So partial ones end up where a slow upstream delays no branch.
-func partialRoom(cores, fanOut, whole int) int {
-	places := cmp.Or(fanOut, fanOutPerCore*cores) // they take little of the link, so its limits do not count
-	return min(partialPerCore*cores*max(places-whole, 0)/places, mostPartial)
+// fanOut, unless it is zero, is the number of places.
+func (r role) partialRoom(fanOut, whole int) int {
+	most := partialPerPlace * fanOutPerCore * r.cores
+	if r.voter {
+		most = voterPartialPerCore * r.cores
+	}
+	places := cmp.Or(fanOut, most/partialPerPlace)
+	return min(most*max(places-whole, 0)/places, mostPartial)
 }
 
 // appointments spaces out the replicas that will ask again for a file, or for room that is not there yet.

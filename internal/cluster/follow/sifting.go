@@ -49,7 +49,7 @@ func (s *Server) considerPartial(id uint64, req request, reply answer) (*downstr
 
 // placedPartial returns the oldest feeds, which have the places, and whether there is room for more. It needs mu.
 func (s *Server) placedPartial() (placed []*downstream, more bool) {
-	room := partialRoom(cores.Most(), s.FanOut, s.placesTaken())
+	room := role{cores: cores.Most(), voter: !s.Store.Identity().ReadReplica}.partialRoom(s.FanOut, s.placesTaken())
 	return s.partial[:min(room, len(s.partial))], len(s.partial) < room
 }
 

@@ -37,3 +37,4 @@
 | [outside-watchers-each-replay-the-backlog](outside-watchers-each-replay-the-backlog.md) | Watchers outside a partial replica's prefixes each fetched the whole backlog | fixed |
 | [replicas-on-one-link-outbid-each-other](replicas-on-one-link-outbid-each-other.md) | Replicas that shared a link outbid each other, and reads failed | fixed |
 | [least-window-overfills-a-slow-link](least-window-overfills-a-slow-link.md) | The least window overfilled a very slow link, and leases were lost | fixed |
+| [waiting-replicas-take-the-voters-time](waiting-replicas-take-the-voters-time.md) | A crowd of read replicas without a feed took all the time of the voters | fixed |

@@ -8,7 +8,8 @@
 
 **Fix.** Partial replicas have the places that whole ones leave (`follow/room.go`). A whole one is never declined for them, or a crowd of partial ones that started first would leave it no donor.
 So those that no longer fit are told to leave, and are fed for 2 s while they look.
+A read replica has room for 12 a core, where it had 64, and takes no new one while it sends a file. [The runs](../../measurements/the-cold-start-again.md) have the numbers that were tried.
 
 **Test.** `TestPartialReplicasCountAgainstAFullUpstreamsRoom`, and in the simulator `TestAPartialReplicaMakesWayForWholeOnesAndRefusesNoRead`.
 
-**Cost.** Below small upstreams, partial replicas are more hops from the voters. The protocol is as it was: the notice is that of an upstream which is about to stop.
+**Cost.** Below small upstreams, partial replicas are more hops from the voters, and the same tree has room for fewer. The protocol is as it was: the notice is that of an upstream which is about to stop.
