@@ -92,7 +92,6 @@ func TestNoHugeRevisionIsNamedToABorrowerOfRelease6(t *testing.T) {
 	})
 }
 
-// Promises: watch-11.
 func TestABorrowedHugeRevisionOutlastsACompaction(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.fillHuge()
@@ -102,8 +101,24 @@ func TestABorrowedHugeRevisionOutlastsACompaction(t *testing.T) {
 		c.expect(want[:2]...)
 		time.Sleep(time.Second)
 		w.Do(&pb.CompactionRequest{Revision: w.Revision()})
-		w.level(w.local, w.helpers[0], w.helpers[1])
+		w.level(w.helpers[:]...)
 		time.Sleep(2 * graceTime)
 		c.expect(want[2:]...)
+	})
+}
+
+func TestTheRestOfABorrowedHugeRevisionIsReadFromTheFileOnceThatHasIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fillHuge()
+		c := w.connect(nobody)
+		c.watch(watchOfHuge())
+		want := w.deleteHuge()
+		c.expect(want[:2]...)
+		w.level(w.local)
+		c.expect(want[2:10]...)
+		w.Do(&pb.CompactionRequest{Revision: w.Revision()})
+		w.level(w.local)
+		w.noLoans.Store(true) // as after an election
+		c.expect(want[10:]...)
 	})
 }

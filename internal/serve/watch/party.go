@@ -121,6 +121,9 @@ func (h *Hub) serveParty(ps *parties, p *party, x *excerpt) {
 		ps.seats.remove(w)
 		own.at(p.revision).add(w)
 	}
+	if x.tail != nil {
+		x.tail.awaited = h.opts.Held == nil
+	}
 	if x.floor != 0 {
 		h.cancelCohorts(&own, p.revision, p.revision+1, x.floor)
 	} else {

@@ -36,6 +36,8 @@ type tail struct {
 	// outside is set if the upstream has the view, and upstream then leads there.
 	outside  bool
 	upstream AskOutside
+	// awaited adds that this replica's own file will have the revision too.
+	awaited bool
 }
 
 // newTail returns an empty tail that starts at an event of the view.
@@ -149,9 +151,27 @@ func (ts *tails) awaitRoom(claim *memory.Claim, bytes int, closed *atomic.Bool) 
 	return nil
 }
 
+// pinOwnFile reports whether the rest of a borrowed tail is read here. That outlasts a change of leader, whose
+// successor has kept no view. A tail that was measured without its previous values could not be read the same.
+func (ts *tails) pinOwnFile(t *tail) bool {
+	if !t.awaited || t.prevKV && t.floor == t.revision {
+		return false
+	}
+	view := ts.pins.View(t.id)
+	if view == nil {
+		view = ts.pin()
+	}
+	defer view.Release()
+	if mark := view.Mark(); mark.Revision < t.revision || mark.Floor > t.floor {
+		return false
+	}
+	ts.pins.Keep(t.id, view, t.floor, 0)
+	return true
+}
+
 // readPiece uses the newest view if the tail has lost its own.
 func (ts *tails) readPiece(t *tail, from uint32, closed *atomic.Bool) (piece []byte, next uint32, err error) {
-	if t.outside {
+	if t.outside && !ts.pinOwnFile(t) {
 		return t.upstream.piece(*t, from, closed)
 	}
 	ts.readers <- struct{}{}

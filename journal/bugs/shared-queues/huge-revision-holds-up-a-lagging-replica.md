@@ -9,7 +9,7 @@
 **Fix.** The excerpt ends before such a revision, and a last one names it. Its watchers then get it as those outside a partial replica's prefixes do: in ever smaller parties, or piece by piece, from the leader or the upstream.
 Lending it over the line was weighed, and not built. Each stream takes its pieces at its client's pace, so that needs a second kind of line, where the call for pieces already exists.
 
-A model-run test of that fix found that a compaction then ended the stream halfway through the revision, as it always had outside a partial replica's prefixes. The upstream now keeps its view for 30 s after each piece.
+A model-run test of that fix found that a compaction then ended the stream halfway through the revision, as it always had outside a partial replica's prefixes. The upstream now keeps its view for 30 s after each piece. An election as well still ended it, so a whole replica reads the rest from its own file as soon as that has the revision.
 
 **Test.** `TestALaggingReplicaBorrowsAHugeRevision`. `TestTheFileServesAHugeRevisionThatTheLeaderDidNotLend` has the failure of that path, and `TestABorrowedHugeRevisionOutlastsACompaction` the compaction.
 
