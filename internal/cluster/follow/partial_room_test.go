@@ -94,7 +94,7 @@ func upstreamOfPartial(t *testing.T, fanOut int, below *downstream) (*Server, fu
 	s := &Server{ServerOptions: ServerOptions{Store: disk.Store, FanOut: fanOut}, below: []*downstream{below}}
 	s.Sifter = sift.New(disk.Store, prometheus.NewRegistry())
 	have := state.Milestone{}
-	have.Index = disk.Store.Applier.Applied()
+	have.Index = disk.Applier.Applied()
 	req := request{Newest: compat.Newest, After: have.Index, Unfed: true, Part: &part{Have: have}}
 	return s, func(id uint64) answer {
 		_, reply := s.considerPartial(id, req, answer{Sifts: true, Beat: beat{Position: Position{Current: true}}})
