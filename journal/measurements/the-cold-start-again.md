@@ -11,3 +11,9 @@ Written before any machine was borrowed. One machine shows both stalls behind sh
 1. With files of 1 GB, clients at every replica, and more partial replicas than the voters can feed, does the start finish with no failed write? Voters of two cores beside 100 machines stand for those of eight beside 500. The old build must stall there, or the cluster is too small.
 2. Can a one-core leaf feed as many partial replicas as its room allows, while the first replicas also pass their files on?
 3. Do appointments for places (57ab983d) gain anything, now that a partial replica can be without one?
+
+## The question for 500 machines
+
+Written before they were borrowed. 100 machines did not settle it. With voters of two cores the old build stalls, but those voters are near their limit with no crowd at all. With four cores it does not stall, and the voters can feed every partial replica.
+
+Does the start that stalled now finish with no failed write, with 988 whole replicas, and 950 partial ones that the followers cannot feed?
