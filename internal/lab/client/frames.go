@@ -49,7 +49,7 @@ func (h *headerBlock) status() error {
 
 // read takes in one visit's worth of input, and puts the connection in line again if there is more.
 func (c *leanConn) read(since time.Time) {
-	c.socket.drained, c.socket.allowance = false, readBytes
+	c.socket.drained, c.socket.allowance = false, c.allowance(since)
 	if c.greeted != nil {
 		c.unread += time.Since(since)
 	}
@@ -73,6 +73,16 @@ func (c *leanConn) read(since time.Time) {
 			c.fail(err)
 		}
 	}
+}
+
+// allowance returns how much a visit may read of input that has waited since then. A reply can lie behind a watch's
+// backlog, and must not wait one more lap of the loop for each readBytes of that: a real client has no such laps.
+func (c *leanConn) allowance(since time.Time) int {
+	const bytesPerMillisecond, most = 32 << 10, 4 << 20
+	if len(c.streams.calls) == 0 {
+		return readBytes
+	}
+	return int(min(max(time.Since(since).Milliseconds()*bytesPerMillisecond, readBytes), most))
 }
 
 // consume handles every whole frame, and keeps the rest for next time.

@@ -21,6 +21,8 @@ const (
 	// The keys stand for the size of a run, so that a small one warms next to nothing.
 	warmBytesPerKey = 8 << 10
 	mostWarmBytes   = 2 << 30
+	// collectionRound has room for a dozen workers' collections, one after another.
+	collectionRound = 2 * time.Second
 )
 
 func warmBytes(keys int) int { return min(keys*warmBytesPerKey, mostWarmBytes) }
@@ -56,4 +58,27 @@ func stayInWarmHeap(ctx context.Context, keys int) {
 		metrics.Read(live)
 		debug.SetMemoryLimit(max(int64(warmBytes(keys)), leastBytes, leastGrowth*int64(live[0].Value.Uint64())))
 	}
+}
+
+// collectInTurn starts a worker's collections early, and at its own place in a round that all the workers share.
+// They allocate alike, so they would otherwise all collect at once, each on every core. A loop then has an eighth
+// of its core, and replies lie unread for hundreds of milliseconds.
+func collectInTurn(ctx context.Context, index, count int) {
+	const share = 0.6 // of the heap's room. The runtime itself starts at 0.7 or later.
+	heap := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	for wait.Sleep(ctx, untilTurn(time.Now(), index, count)) {
+		metrics.Read(heap)
+		live, used, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		if float64(used) > (1-share)*float64(live)+share*float64(goal) {
+			runtime.GC()
+		}
+	}
+}
+
+// untilTurn goes by the wall clock, which the workers have in common.
+func untilTurn(now time.Time, index, count int) time.Duration {
+	place := collectionRound * time.Duration(index) / time.Duration(count)
+	return collectionRound - (time.Duration(now.UnixNano())-place)%collectionRound
 }

@@ -110,6 +110,7 @@ func (s *shardService) Join(a Assignment, _ *bool) (err error) {
 	}
 	if warmHeap(keys); a.Alone {
 		go stayInWarmHeap(s.shard.ctx, keys)
+		go collectInTurn(s.shard.ctx, a.Index, a.Count)
 	}
 	return nil
 }
