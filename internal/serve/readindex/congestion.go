@@ -14,6 +14,9 @@ import (
 	"github.com/swapline/swapline/internal/serve/admit"
 )
 
+// wakeUpsInARound are two at this replica, two at the leader and one at a follower.
+const wakeUpsInARound = 5
+
 // A Load is the [read.Load] of a running replica.
 // It passes the times of read rounds to the throttle and the other voters.
 type Load struct {
@@ -21,6 +24,8 @@ type Load struct {
 	Health            *health.Judge
 	Throttle          *admit.Throttle
 	HeartbeatInterval time.Duration
+	// Starvation is [cores.Starvation.Wait].
+	Starvation func() time.Duration
 
 	rounds roundTimes
 }
@@ -41,6 +46,15 @@ func (l *Load) NoteRound(took time.Duration, failed bool) {
 		queued = 0
 	} else if failed {
 		l.Health.NoteLate(health.LateRenewals) // those that the network drops are never seen here
+	}
+	l.noteLinks(queued, now)
+}
+
+// noteLinks tells the throttle how long a round queued. Fewer writes would not shorten a wait for processors that
+// other programs keep full, so that does not count.
+func (l *Load) noteLinks(queued time.Duration, now time.Time) {
+	if queued > lateRound {
+		queued -= wakeUpsInARound * l.Starvation()
 	}
 	l.Throttle.Note(admit.OnLinks, queued-lateRound+admit.SlowDelay, now)
 }

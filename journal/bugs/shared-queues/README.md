@@ -23,6 +23,7 @@
 | [slow-lists-get-a-bystander-refused](slow-lists-get-a-bystander-refused.md) | Slow lists got a bystander refused, and a starved replica blamed its readers | fixed |
 | [a-flood-on-slow-processors-slows-others](a-flood-on-slow-processors-slows-others.md) | On slow processors, one user's flood slows others fourfold | fixed |
 | [a-large-flood-earns-a-credit](a-large-flood-earns-a-credit.md) | A large flood slowed other users for its first seconds | fixed |
+| [starved-voters-refuse-writes](starved-voters-refuse-writes.md) | Voters that other programs starved passed for a full network, and refused writes | fixed |
 | [a-write-is-refused-after-its-deadline](a-write-is-refused-after-its-deadline.md) | A write waited in three queues in turn, and was refused too late | fixed |
 | [slow-disks-cap-the-keep-alives](slow-disks-cap-the-keep-alives.md) | On slow disks, a large fleet lost its leases | fixed |
 | [keep-alives-outgrow-a-call](keep-alives-outgrow-a-call.md) | A batch of keep-alives could outgrow a call between replicas | fixed |
