@@ -34,13 +34,59 @@ So one guess stays, and it is the only one: whether the backlog grows.
 
 ## What failed on the way
 
-Each of the first three passed in the model, and showed only on real processes.
-
 | First form | What happened | Now |
 |---|---|---|
 | The rule for the window alone | The leader's writes are the quickest, so it took the whole flood, and the followers' windows fell to one. 43 writes were refused after 3 s | Two units more in each round, as in FAST TCP. The longest wait was then 1.1 to 1.4 s |
 | A backlog grows if it is larger than at the last look | A client sends in fits: 1,000, 695, 896, 1,000. The flood rose to the top level, and another user's median was 23 ms | Only a new highest mark counts |
+| One new highest mark raises the level, once a backlog is 450 ms old | A flood rose a level, kept it as a load does, and another user's median was 14 to 20 ms in two runs of four. The cause is inferred | Five in a row, or three from 2,048 writes |
+| A queue stands if every write for 200 ms takes over 10 ms | Once the followers held the flood, its client fed the leader, where one quick batch ended the count. Three runs of twelve missed the limit | Slow time counts up and quick time down, from 6 ms. None of twelve missed |
 | No least rate | By arithmetic, on processors that others keep full, a window of two would have had a plain bulk load refused | A user keeps a quarter of its best rate |
 | The best rate of any 100 ms | Writes end in batches, so it was 18,000 a second where 10,000 could be carried, and an overload passed for a load | Rates are counted over 500 ms |
 | Refused writes count as backlog | After an overload the backlog was so large that no growth showed, and the load was refused for ever | A refusal counts as growth |
 | The time of a commit as a read replica's calls allow for it, with six round trips | A flood there would be slow only at nine times the usual | Two round trips |
+
+## Measured
+
+All runs were on a busy shared machine, with the files in memory. "Before" is c44954ff, or 725cdb44's parent where it says so.
+
+**A flood.** Three voters on two cores, and 3,000 puts of 4 KiB in flight for 4 s. Another user's put takes 1.1 to 1.9 ms alone, and may take 10 ms more.
+
+| | Its median put, ms | The flood's puts |
+|---|---|---|
+| Before, four runs | 7.8, 7.9, 8.4, 8.6 | 54,000 to 63,000 |
+| After, twelve runs, some minutes later | 5.2 to 8.7, and 6.4 in the middle | 55,000 to 99,000 |
+
+**An honest user,** with company. Five voters on ten cores, and puts of 300 B. Three runs each, in turns with 725cdb44's parent. No write was refused.
+
+| | Before | After |
+|---|---|---|
+| 2,000 a second: p50, ms | 0.8, 1.0, 1.1 | 1.2, 1.1, 1.1 |
+| 50,000 a second: p50; p99, ms | 2.8, 3.9, 4.3; 7.5, 11.2, 11.5 | 5.3, 6.9, 4.1; 15.2, 23.5, 10.6 |
+| 3,000 in flight: puts a second | 124,000, 87,000, 106,000 | 102,000, 95,000, 114,000 |
+| The same: their p99, ms | 241, 246, 94 | 93, 106, 78 |
+| The same: the other user's p50, ms | 5.9, 6.6, 7.1 | 6.9, 7.5, 6.6 |
+
+The machine's speed changed by a third between runs. The second row may still be a real cost: two earlier pairs gave 4.6 and 3.8 ms after, against 377 and 4.2 before. In that 377, the old gate had taken the load for a flood.
+
+**In the model,** a load of 6,000 a second at 60% of the capacity waits once, for 395 ms at most, against 387 before. Eight equal loads, and two, are never held.
+
+## Overload
+
+`swapline bench --fault overload`, with three voters on one core, TLS and users, and no zones. Each fleet is about as large as that core holds, and its rates are multiplied for 10 s. One run each, at 725cdb44.
+
+| Fleet | Times the load | Leases lost | Peak memory of a replica | Writes refused; longest wait for that | Back within the limits after |
+|---|---|---|---|---|---|
+| `kubernetes`, 22,000, before | 3 | None | 286 MB | 15,861; 1.3 s | 9.5 s |
+| `kubernetes`, 22,000 | 3 | None | 286 MB | 7,891; 3.35 s | 3.5 s |
+| `kubernetes`, 30,000, which is not held | 2 | None | 307 MB | 15,181; 3.4 s | 5.25 s |
+| `direct`, 18,000, on 2,000 connections | 3 | None | 251 MB | None | 2.5 s |
+| `proxied`, 6,000, which is barely not held | 4 | None | 306 MB | 650; 2.0 s | 7.5 s |
+
+The longest read was over 500 ms in the two fleets that were not held: 0.7 and 1.3 s. That is the known limit of full processors.
+
+## What it costs, and what is left
+
+- In an overload, the API servers' writes wait for up to 3 s before they are refused, where the throttle refused them after 1 s.
+- A user with a fixed number of writers, all of which are waiting, looks like a flood even if its load is steady behind them. It keeps at least a quarter of its best rate.
+- A flood that follows a load of the same user's, within five minutes, is held only once writes take about 20 ms.
+- The code is no shorter than the gate and the line were. It has one guess in place of five, and no timer that replicas must share.
