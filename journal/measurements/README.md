@@ -32,5 +32,6 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [fleets-at-250000-again](fleets-at-250000-again.md) | The same on a later build, with real values and smaller Kubernetes fleets too | current |
 | [failures-at-250000](failures-at-250000.md) | Each fleet through a killed leader, a dark zone, restarts, a stalled disk, a power cut, an overload and half an hour of swaps | current |
 | [the-whole-crowd](the-whole-crowd.md) | The direct fleet with its whole crowd, and what still makes its reads late | current |
+| [where-a-crowds-time-goes](where-a-crowds-time-goes.md) | Where the time goes when the direct fleet returns, and a fixed rule for handshakes that did not win | current |
 | [cost-of-the-fixes-to-release-6](cost-of-the-fixes-to-release-6.md) | The proxied fleet at 250,000 on release 6 and after its first fixes | current |
 | [large-values-on-a-slow-link](large-values-on-a-slow-link.md) | Large values on a slow link, with little memory | current |

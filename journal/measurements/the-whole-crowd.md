@@ -1,6 +1,6 @@
 # The direct fleet with its whole crowd
 
-**Status:** current. The aim is missed narrowly.
+**Status:** current as a record. The aim was missed narrowly. [Later runs](where-a-crowds-time-goes.md) show where the time goes.
 
 The direct fleet at 250,000 machines through a swap, under real conditions, with `--server-cpus 12-31 --load-cpus 0-11 --workers 12`. The load then dials all 30,000 clients in 3 s.
 The machine was virtual and ran nothing else. The old build is ae797b5d and ran once, first. The new one is ffa4ba5a. Seeds were 7301 to 7304, and no answer was wrong.

@@ -24,3 +24,4 @@
 | [background-probe-meets-a-bare-inlet](background-probe-meets-a-bare-inlet.md) | A test of elections crashed now and then | fixed |
 | [a-thinned-crowd-passed](a-thinned-crowd-passed.md) | The benchmark passed runs whose crowd its load generator had thinned | fixed |
 | [transfer-tests-raced-the-clock](transfer-tests-raced-the-clock.md) | The tests of transfers raced a real clock | fixed |
+| [long-reads-lay-in-the-load-generator](long-reads-lay-in-the-load-generator.md) | The longest reads beside 20,000 readers lay in the load generator | fixed in part |

@@ -1,6 +1,6 @@
 # A reconnecting crowd on the load's eight cores
 
-**Status:** current.
+**Status:** current, but dials now give way [for 250 ms at most](../../bugs/faulty-tests/a-thinned-crowd-passed.md).
 
 ## The problem
 
