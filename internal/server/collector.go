@@ -26,11 +26,11 @@ const (
 	// It also has the free pages between large replies given back, so it is kept tight.
 	leastLimit = 304 << 20
 
-	// roomPerConnection is most of the garbage of one TLS handshake. A fleet that connects again
+	// roomPerConnection is about the garbage of one TLS handshake. A fleet that connects again
 	// would otherwise start collection after collection, just when no processor is free for them.
-	roomPerConnection = 64 << 10
+	roomPerConnection = 96 << 10
 	// mostConnectionRoom bounds that for all connections together, and [memory.Spare] bounds it further.
-	mostConnectionRoom = 1 << 30
+	mostConnectionRoom = 1536 << 20
 
 	// In a swap, the runtime keeps within swapGrowth times the memory that it held before. It would otherwise
 	// take the swap's garbage for a heavy load. But the heap may always grow to leastGrowth times what is live,

@@ -33,10 +33,10 @@ func TestOnlyABusySmallHeapOrTLSConnectionsEarnRoom(t *testing.T) {
 		"in little memory":             {heapSize{20 * mb, 500 * mb, 0}, most / 8, 0, 100},
 		"empty":                        {heapSize{0, 500 * mb, 0}, most, spare, 6400},
 		"a few clients that list":      {heapSize{400 * mb, 2000 * mb, 36}, most, spare, 100},
-		"a fleet":                      {heapSize{400 * mb, 100 * mb, 12800}, most, spare, 300},
+		"a fleet":                      {heapSize{400 * mb, 100 * mb, 12800}, most, spare, 400},
 		"a fleet, with little to give": {heapSize{400 * mb, 100 * mb, 12800}, most, 200 * mb, 150},
 		"a fleet, with none to give":   {heapSize{400 * mb, 100 * mb, 12800}, most, 0, 100},
-		"a huge fleet":                 {heapSize{2048 * mb, 500 * mb, 100000}, most, spare, 150},
+		"a huge fleet":                 {heapSize{2048 * mb, 500 * mb, 100000}, most, spare, 170},
 	} {
 		if got := c.heap.plan(c.small, c.spare).percent(); got != c.percent {
 			t.Errorf("%s: GOGC is %d, want %d", name, got, c.percent)
