@@ -44,8 +44,8 @@ type Waiter interface {
 	Probe() (w Write, sent bool)
 }
 
-// laneCount reaches past a round trip of a second.
-const laneCount = 24
+// laneCount reaches a round trip of 800 ms.
+const laneCount = 32
 
 // A Link is the machine's, for writes of one size.
 type Link struct {
@@ -62,13 +62,13 @@ func ForLargeWrites() *Link { return newLink(usualLargeWindow, 0) }
 // may be put off, so it cannot see a queue that is shorter than that, and allows one.
 func ForSmallWrites() *Link { return newLink(usualSmallWindow, delayedAck) }
 
-// newLink makes each lane narrower than the queue that its nearest connections may keep.
+// newLink makes each lane half as wide as the queue that it may keep. The other half is for jitter.
 func newLink(usual int, ackDelay time.Duration) *Link {
 	link := &Link{ackDelay: ackDelay}
 	var nearest time.Duration
 	for i := range link.lanes {
 		queue := finding{roundTrip: nearest + ackDelay}.allowed() - nearest
-		nearest += queue * 3 / 4
+		nearest += queue / 2
 		lane := &link.lanes[i]
 		*lane = Lane{link: link, bit: 1 << i, reach: nearest, window: window{bytes: usual, usual: usual}}
 		lane.turn.Store(int64(lane.window.turn()))
