@@ -35,3 +35,4 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | [where-a-crowds-time-goes](where-a-crowds-time-goes.md) | Where the time goes when the direct fleet returns, and a fixed rule for handshakes that did not win | current |
 | [cost-of-the-fixes-to-release-6](cost-of-the-fixes-to-release-6.md) | The proxied fleet at 250,000 on release 6 and after its first fixes | current |
 | [large-values-on-a-slow-link](large-values-on-a-slow-link.md) | Large values on a slow link, with little memory | current |
+| [the-disk-under-kubernetes](the-disk-under-kubernetes.md) | The bytes and the waits of the Kubernetes fleet's writes at 250,000, on a quick disk and a slow one | current |

@@ -8,8 +8,8 @@
 
 **Cause.** Any member that needed old entries counted as returning. This one was too slow for the load, so it was behind again as soon as it was level. Only the allowance bounded that.
 
-**Fix.** A member counts only if it was absent within the 10 s before: unheard, fetching a file, or acknowledging nothing for 2 s. So writers are slowed once for each absence. Half a second was tried first, and the slow link itself then passed for one.
+**Fix.** A member counts only if it was absent within the 10 s before: unheard, fetching a file, or acknowledging nothing for a second. So writers are slowed once for each absence. Half a second was tried first, and the slow link itself then passed for one.
 
-**Test.** `TestWritersDoNotWaitForAVoterThatFellBehindWithoutBeingAway` failed without the fix.
+**Test.** `TestWritersDoNotWaitForAVoterThatFellBehindWithoutBeingAway` failed without the fix. The case on processes then had no write refused.
 
 **Cost.** A voter that falls behind in a shorter pause, and cannot gain, needs one swap before writers are slowed. A degraded one still has them slowed once after each swap or election.

@@ -37,3 +37,44 @@ It is in `raftnode/slowdown.go`. After each 10 s, or 512 MiB of writes, the lead
 | Count entries, not bytes | A bulk load beside many small writes would have the small ones refused |
 | Weigh the member's progress by the leader's log | Written first. The leader trims up to what the member has saved, which can be far past what it has applied. So the member reports the bytes itself, and one of release 6 or earlier slows nobody |
 | Have another follower send the entries | It spares the leader, but the member's own applier is then the bound, and it is a new protocol |
+
+## Measured
+
+Three voters and the writers shared four cores of a busy machine, with their data in memory. 128 writers put 400 KB each as soon as the last was answered, which came to 170 to 350 MB/s. Builds took turns.
+Caught up means ready, and under a third of a second behind. No write failed in any run.
+
+| A follower is paused for | Build | Caught up, s | Swaps by then | Writers |
+|---|---|---|---|---|
+| 2 s | Release 6 | Not in 25, three times: 1.3 to 1.7 GB behind, and falling | 1 | |
+| | Pages alone | 20.0; 18.1 | 1 | |
+| | **Pages and the slowdown** | 6.2; 8.0; 5.3 | 1 | Slowed to about half, for 2 s or less |
+| 6 s | c44954ff | Not in 30 | 1 | |
+| | Pages alone; with the slowdown | 5.2; 3.6 | 1 | |
+| 0.7 s, so from the log | Release 6 | Not in 25: 0.9 GB behind | 1 | |
+| | Both | 7.4; 4.6; and once it stayed half a second behind for 40 s | 0 | Not slowed: that pause is no absence |
+
+So the pages stop the voter from losing ground, and the slowdown ends the catch-up. The first 2 s of each go to the transfer, and the next 2 to the first review. Without a load, a voter that was 1.8 GB behind needed 4 s.
+The goal of twice the hardware's time holds from the slowdown on, but not for the whole: a member that gains is given a minute.
+
+**Smaller writes did not show the fault,** since the leader is then the busiest replica. With values of 1 KB or 20 KB from the log, and of 20 KB from a file, both builds caught up in 1.4 to 2.6 s.
+With 256 B offered at twice what the cluster could take, they needed 9.7 s before and 9.1 s after. Those are single runs.
+
+**Large encrypted objects at 100,000 machines are another case.** The leader is not short of processors there. The shared disk is: five replicas need 700 MB/s, and [its slow mode](../storage/letting-the-file-lag.md) has 500.
+Two runs had a modelled disk that fell to that speed for good a second after the return, with fewer reads and watchers than the scene has, and no TLS.
+
+| Build | The transfer | Then | Verdict |
+|---|---|---|---|
+| 238f78dd, with the rule of 9/8 | 21 s | The voter took twice the writes' rate, until the files had lagged all that they may, 36 s after the return. Syncs then took 120 ms, and it gained a quarter | Not caught up in 100 s. 183,000 writes were refused for want of room |
+| ea067156, with the minute | 13 s | It was level before that point | Held, and caught up in 29 s |
+
+Nobody was slowed in the second run, so it does not show the gain of the new rule. Only the model in `slowdown_test.go` does. Why its transfer was shorter was not traced.
+
+## What is left
+
+- **A second file is still possible** if the first arrives more slowly than the log grows, and the log then outruns the applier by more than the file and 512 MiB. swap-8 asks for that one. No run met it.
+- **The allowance is the leader's own,** so a new leader starts with a whole one.
+- **The disk's overload is not ended** by slowing writers for a while.
+
+## A wrong guess
+
+**That raft's lock halved the catch-up's rate.** It was blamed from a reading of the code. The entry that was read twice explains a factor of two by itself, though the two were not timed apart.
