@@ -82,7 +82,7 @@ A probe from 20 ms away never passes a write that waits for 5 ms. So a slow rack
 | **A window for each distance, called a lane** | Chosen. It is a fixed rule, and needs no new measurement |
 
 A lane is half as wide as the queue that it may keep: the first ends at 2.5 ms. So within one, probes work as before.
-The figures below are for three quarters. That passed the model, which has no jitter, but left a real watcher at 3 ms beside the rack 7 s behind. At half, watchers at 2 to 3 ms were at most 260 ms behind.
+The figures below are for three quarters. That passed the model, which has no jitter, but left a real watcher at 3 ms beside the rack 7 s behind. At half, watchers at 2 to 3 ms were up to 30 to 610 ms behind in six runs, and the most at the far edge of the rack's lane. With one window, one at 3 ms had been 710 behind.
 
 The first form had lanes that knew little of each other, and lost what the window is for. Each step mended a part.
 The model's median queue in ms, on a full link of its own, with the share that a lone distant client gets beside a slow rack:
