@@ -204,6 +204,12 @@ func (c Command) Decode() (Credential, proto.Message, error) {
 	return e.credential, req, err
 }
 
+// Credential returns that of a request, without decoding the rest.
+func (c Command) Credential() (Credential, error) {
+	e, err := c.open()
+	return e.credential, err
+}
+
 // Grows reports whether the command is refused when space has run out.
 func (c Command) Grows() bool { return len(c) >= commandPrefix && c[2]&flagGrows != 0 }
 

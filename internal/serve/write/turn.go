@@ -27,7 +27,7 @@ func (p *Path) enqueue(pace batch.Pace, user string, w write) {
 }
 
 func (p *Path) accompanied(user string, w write) bool {
-	credential, _, err := w.command.Decode()
+	credential, err := w.command.Credential()
 	return err == nil && p.opts.Accompanied(user, credential)
 }
 
