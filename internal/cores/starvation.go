@@ -12,8 +12,8 @@ const (
 	napTime    = 2 * time.Millisecond
 	sampleTime = 100 * time.Millisecond
 	staleTime  = 3 * time.Second
-	// ownDelay is as late as this process's own work makes a timer, since Go preempts a goroutine after that time.
-	ownDelay = 10 * time.Millisecond
+	// ownDelay is about as late as a flood of this cluster's own makes a timer, which must not excuse that flood.
+	ownDelay = 50 * time.Millisecond
 )
 
 // Starvation measures how long the machine keeps this process from a processor, by how late it wakes from a nap.

@@ -9,7 +9,8 @@
 **Cause.** When most voters' rounds are late, the throttle halves the writes in progress, down to eight. That relieves a full network, but not a wait for processors that others hold.
 The same wait made 64 writes in progress look like a flood that had made them slow.
 
-**Fix.** A replica that has reason to ask measures how late it wakes from naps of 2 ms (`cores/starvation.go`). The first 10 ms may be its own doing, and do not count.
+**Fix.** A replica that has reason to ask measures how late it wakes from naps of 2 ms (`cores/starvation.go`). The first 50 ms may be the cluster's own doing, and do not count.
+With 10 ms, a flood on two cores excused itself: another user's median was 5.9 to 14.9 ms in eight runs, beside 6.1 to 9.7 with no such measure.
 Five times the rest is taken off a round's lateness for the throttle, and added to the time that any write takes for a flood's target.
 
 | Of 4,200 puts; one figure a run | Refused | Timed out |
