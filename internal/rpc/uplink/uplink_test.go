@@ -137,6 +137,18 @@ func TestACrowdBehindASlowLinkOfItsOwnHoldsUpNoDistantClient(t *testing.T) {
 	}
 }
 
+func TestAFreeClientPassesASlowCrowdThoughItsRoundTripsAreOverTheShortest(t *testing.T) {
+	for roundTrip := time.Duration(0); roundTrip <= targetDelay; roundTrip += targetDelay / 10 {
+		synctest.Test(t, func(t *testing.T) {
+			slow := crowd{count: 100, far: &wire{rate: 25e6}}
+			free := crowd{count: 1, roundTrip: roundTrip, lateBy: 3 * time.Millisecond}
+			if _, share := play(newWire(100e6), 2, slow, free); share < 0.25 {
+				t.Errorf("at %v, the free client got %.3f of the rate", roundTrip, share)
+			}
+		})
+	}
+}
+
 func TestCrowdsAtManyDistancesKeepOneShortQueueAndStarveNobody(t *testing.T) {
 	for _, count := range []int{1, 30} {
 		var crowds []crowd
