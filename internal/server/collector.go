@@ -3,6 +3,7 @@ package server
 // Each collection marks every idle connection, takes every free processor and stops the world twice. Go would start
 // one whenever the heap has doubled, which for a busy replica is every second or few. So two rules let more garbage
 // gather. A small heap that is busy may grow to a fixed size, and each open TLS connection adds a fixed amount.
+// While a voter is away that amount is kept free, since its clients are about to connect again.
 //
 // No request earns room, so a flood of large replies takes no more than twice what the budget lets them hold.
 // journal/decisions/load/fixed-rules-for-the-heap.md has what other rules gained and cost.

@@ -129,7 +129,7 @@ The third column has [the fixed rules](../decisions/load/fixed-rules-for-the-hea
 - **When both are quick, the swap is at the disk's limit.** With three replicas and 5.4 GB, the new build caught up in 2.4 s against a limit of 2.2. Release 5 ran next, met the slow disk, and took 8.2.
   A build of c44954ff with every controller off met it too, and took 15 s for the 8 GB.
 
-So the controllers cost the latency and the memory, but I could not show that they cost the catch-up. To be quicker than the slow disk, a swap would have to write less than the whole file, which needs another format.
+So release 6's changes cost latency and memory, but I could not show that they cost the catch-up. To be quicker than the slow disk, a swap would have to write less than the whole file, which needs another format.
 
 **A guess that did not hold.** Release 6's first swaps all spent 4.9 to 6.0 s in `pwrite`, and release 5's 2.3 and 3.1. I thought that release 6 caches its file in smaller pieces, which the new file's larger ones cannot reuse.
 In a trial outside the server, 1 GB took 0.35 s over small pieces and 0.32 over large ones, and smaller writes took longer. But memory was quick just then, so that difference is still unexplained.

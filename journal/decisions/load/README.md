@@ -20,4 +20,4 @@ Overload, memory, fairness and Go's runtime.
 | [one-queue-for-writes](one-queue-for-writes.md) | One queue and one deadline for writes, and why no fixed window keeps both promises on floods | current |
 | [dear-heaps](dear-heaps.md) | Collecting a heap of 18,000 connections | current |
 | [pacing-by-busy-processors](pacing-by-busy-processors.md) | Pacing by how busy the processors are | current |
-| [fixed-rules-for-the-heap](fixed-rules-for-the-heap.md) | Each controller timed by itself, and the rules that replace those of the heap and of a fleet's return | current |
+| [fixed-rules-for-the-heap](fixed-rules-for-the-heap.md) | Each controller timed by itself, the rules that replace the heap's, and why the others stay | current |

@@ -1,6 +1,6 @@
 # Huge pages, and two settings of the runtime that gained little
 
-**Status:** current. The heap is now advised once it has [room for 4,096 TLS connections](fixed-rules-for-the-heap.md).
+**Status:** current. The heap is now advised once it has [room for 2,700 TLS connections](fixed-rules-for-the-heap.md).
 
 **Problem.** At 200,000 direct machines the profile was flat, and its samples fell on first touches of connections, pages and records. A replica has 500 MB of those,
 and on a virtual machine each miss in the TLB walks two sets of page tables. Kernels that give huge pages only on request give Go's heap none.
