@@ -30,9 +30,10 @@ func (c *Caller) CommitTime() time.Duration {
 	return trips + syncsInACommit*c.opts.Health.SyncTime()
 }
 
-// WriteTime returns how long they make a write take. Unlike CommitTime, it allows for no move to another upstream.
+// WriteTime returns how long they make a write take on average, which meets half of a running sync.
+// Unlike CommitTime it allows for nothing more, since a flood may make writes take a multiple of it.
 func (c *Caller) WriteTime() time.Duration {
-	return 2*c.opts.Routes.RoundTrip() + syncsInACommit*c.opts.Health.SyncTime()
+	return 2*c.opts.Routes.RoundTrip() + c.opts.Health.SyncTime()*3/2
 }
 
 func (c *Caller) readRelayDelay() time.Duration {

@@ -151,11 +151,14 @@ func (m *model) flood(t *testing.T, writers int, beside string) (share float64, 
 // Promises: access-16.
 func TestAFloodSparesOthersAndKeepsTheClusterBusy(t *testing.T) {
 	for _, c := range []struct{ commit, work time.Duration }{
-		{2 * time.Millisecond, 100 * time.Microsecond}, {20 * time.Millisecond, 200 * time.Microsecond}, {80 * time.Millisecond, 500 * time.Microsecond},
+		{2 * time.Millisecond, 100 * time.Microsecond},
+		{20 * time.Millisecond, 200 * time.Microsecond},
+		{80 * time.Millisecond, 500 * time.Microsecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			share, median := newModel(c.commit, c.work).flood(t, 3000, "modest")
-			if t.Logf("%v: share %.2f, median %v", c, share, median); share < 0.8 || median > 4*c.commit+2*time.Millisecond {
+			t.Logf("%v: share %.2f, median %v", c, share, median)
+			if share < 0.8 || median > 4*c.commit+2*time.Millisecond {
 				t.Fail()
 			}
 		})
@@ -178,7 +181,8 @@ func TestALoadThatTheClusterCanCarryDoesNotPileUp(t *testing.T) {
 			var all sync.WaitGroup
 			for i := range took {
 				user := "busy"
-				if time.Sleep(time.Second / time.Duration(c.rate)); i%100 == 0 {
+				time.Sleep(time.Second / time.Duration(c.rate))
+				if i%100 == 0 {
 					user = "modest"
 				}
 				all.Go(func() {
@@ -192,7 +196,8 @@ func TestALoadThatTheClusterCanCarryDoesNotPileUp(t *testing.T) {
 			all.Wait()
 			slices.Sort(took)
 			median, longest := took[len(took)/2], took[len(took)-1]
-			if t.Logf("%v: median %v, longest %v", c, median, longest); median > m.commit*11/10 || longest > 3*m.commit+c.stall {
+			t.Logf("%v: median %v, longest %v", c, median, longest)
+			if median > m.commit*11/10 || longest > 3*m.commit+c.stall {
 				t.Fail()
 			}
 		})
@@ -207,6 +212,29 @@ func TestAFloodOnSlowProcessorsSparesOthers(t *testing.T) {
 		t.Logf("share %.2f, median %v", share, median)
 		if median > 4*(commit+work) {
 			t.Errorf("another user's write takes %v alone", commit+work)
+		}
+	})
+}
+
+// Promises: access-16.
+func TestTwoFloodsOnSlowDisksSpareOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commit, length = 150 * time.Millisecond, 20 * time.Second
+		m := newModel(commit, 500*time.Microsecond)
+		var floods sync.WaitGroup
+		end := time.Now().Add(length)
+		for i := range 3000 {
+			floods.Go(func() {
+				for time.Now().Before(end) {
+					_ = m.write(m.queues[i%len(m.queues)], []string{"one", "another"}[i%2]) // it may be refused
+				}
+			})
+		}
+		beside := m.offer("modest", 10, length)()
+		floods.Wait()
+		time.Sleep(pollPause) // for the queues' goroutines to end
+		if median := beside[len(beside)/2]; median > 5*commit/2 {
+			t.Errorf("another user's median write took %v", median)
 		}
 	})
 }

@@ -21,6 +21,8 @@ const (
 const (
 	// The least target is a commit and a half, and leastDelay.
 	leastDelay = 2 * time.Millisecond
+	// Levels multiply no more of a commit than quickCommit.
+	quickCommit = 5 * time.Millisecond
 	// Writes are slow if they take twice the target and slowMargin. Those of a user with a small share of all writes
 	// may take up to sharedMargin more, since holding it back would gain the others little.
 	slowMargin   = 2 * time.Millisecond

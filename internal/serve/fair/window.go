@@ -40,7 +40,8 @@ type account struct {
 	level     int
 	trustEnds time.Time
 
-	// delay is how long its last writes took, times its share of all writes. Each of many equals accounts for little.
+	// delay is how long its last writes took, less the others' share of their time beyond a commit.
+	// So each of many equal users accounts for little.
 	delay time.Duration
 	// slowFor is how much longer its writes have been slow than quick, from slowSince to endedAt, when the last ended.
 	slowFor            time.Duration
@@ -87,11 +88,13 @@ type ending struct {
 
 // target returns how long the user's writes should take.
 func (a *account) target(commit time.Duration) time.Duration {
-	target := commit*3/2 + leastDelay
+	// A load needs more for busy processors. The part that slow disks or distance add does not grow with it.
+	quick := min(commit, quickCommit)
+	target := quick*3/2 + leastDelay
 	for range a.level {
 		target *= levelFactor
 	}
-	return target
+	return target + (commit-quick)*3/2
 }
 
 // floods is for a user that has no window.
@@ -124,7 +127,8 @@ func (a *account) forget(now time.Time) {
 
 // end takes a write that had a window or many ahead of it. waits says that more of the user's are waiting.
 func (a *account) end(e ending, commit time.Duration, waits bool, now time.Time) {
-	delay := max(time.Duration(float64(e.took)*e.share), 1)
+	queued := max(e.took-commit, 0)
+	delay := max(e.took-time.Duration(float64(queued)*(1-e.share)), 1)
 	a.delay += (delay - a.delay) * time.Duration(min(e.units, floodUnits)) / floodUnits
 	gap := now.Sub(a.endedAt)
 	a.ended, a.endedAt = a.ended+e.units, now

@@ -29,8 +29,8 @@ So one guess stays, and it is the only one: whether the backlog grows.
 - **One queue** at each replica (`serve/fair`), for floods and the throttle alike. Users are served in turn, so the throttle no longer keeps one user behind another's thousands.
 - **One deadline** of 3 s, which the leader continues.
 - **One rule for a flood's window.** Each write that ends gives back its place times the target, over the time that it took. The target is a commit and a half and 2 ms. A commit's time comes from the syncs and round trips that the replica measures anyway, so there is no probe.
-  A write's time is multiplied by its user's share of all writes, so eight equal users are left alone until writes take eight times as long.
-- **The target has four levels,** each four times the last. It rises while the backlog passes its highest mark. It falls to the least when the backlog has stood for 600 ms, or still grows at the top level.
+  A user answers only for its share of a write's time beyond a commit, so eight equal users are left alone until writes take over 200 ms.
+- **The target has four levels,** each four times the last, but for the part that slow disks or distance add. It rises while the backlog passes its highest mark. It falls to the least when the backlog has stood for 600 ms, or still grows at the top level.
 
 ## What failed on the way
 
@@ -44,6 +44,7 @@ So one guess stays, and it is the only one: whether the backlog grows.
 | The best rate of any 100 ms | Writes end in batches, so it was 18,000 a second where 10,000 could be carried, and an overload passed for a load | Rates are counted over 500 ms |
 | Refused writes count as backlog | After an overload the backlog was so large that no growth showed, and the load was refused for ever | A refusal counts as growth |
 | The time of a commit as a read replica's calls allow for it, with six round trips | A flood there would be slow only at nine times the usual | Two round trips |
+| A commit counted as three syncs, and both the levels and a user's share multiplied all of it | In a model-run test with syncs of 100 ms and two floods, a third user's slowest put in each 2 s took 1.3 to 2.0 s, against 0.4 to 0.9 before | A sync and a half, and only the rest is multiplied. 0.6 to 0.9 s from the sixth second on, in one run |
 
 ## Measured
 
