@@ -1,10 +1,13 @@
 package uplink
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/swapline/swapline/internal/lab/knownbug"
 )
 
 func TestABacklogFillsAnyLinkAndKeepsItsQueueShort(t *testing.T) {
@@ -147,6 +150,18 @@ func TestAFreeClientPassesASlowCrowdThoughItsRoundTripsAreOverTheShortest(t *tes
 			}
 		})
 	}
+}
+
+func TestAFreeClientPassesASlowCrowdThoughItsRoundTripsAreFarOverTheShortest(t *testing.T) {
+	var fault error
+	synctest.Test(t, func(t *testing.T) {
+		slow := crowd{count: 100, far: &wire{rate: 25e6}}
+		free := crowd{count: 1, roundTrip: 2 * time.Millisecond, lateBy: 2 * targetDelay}
+		if _, share := play(newWire(100e6), 2, slow, free); share < 0.1 {
+			fault = fmt.Errorf("the free client got %.3f of the rate", share)
+		}
+	})
+	knownbug.Fails(t, fault)
 }
 
 func TestCrowdsAtManyDistancesKeepOneShortQueueAndStarveNobody(t *testing.T) {

@@ -29,7 +29,7 @@
 | [keep-alives-outgrow-a-call](keep-alives-outgrow-a-call.md) | A batch of keep-alives could outgrow a call between replicas | fixed |
 | [polls-of-time-to-live-overwhelm-the-leader](polls-of-time-to-live-overwhelm-the-leader.md) | Polls of TimeToLive cost other clients their leases | fixed |
 | [change-of-a-rule-holds-up-every-watch](change-of-a-rule-holds-up-every-watch.md) | A change to one role's rule held up every user's watches, for seconds | fixed |
-| [slow-rack-holds-up-a-distant-watcher](slow-rack-holds-up-a-distant-watcher.md) | Watchers behind one slow link held a distant watcher to their own pace | fixed |
+| [slow-rack-holds-up-a-distant-watcher](slow-rack-holds-up-a-distant-watcher.md) | Watchers behind one slow link held a distant watcher to their own pace | open in part |
 | [a-pause-doubles-the-links-window](a-pause-doubles-the-links-window.md) | A pause in the events doubled the link's window | fixed |
 | [binding-makes-keep-alives-late](binding-makes-keep-alives-late.md) | A loop of `access bind` made keep-alives late | fixed |
 | [empty-replicas-swamp-the-voters](empty-replicas-swamp-the-voters.md) | Empty read replicas with watchers swamped the voters | fixed |
