@@ -72,10 +72,14 @@ One process changed its rule every 6 s, and a third of the fleet reconnected in 
 | Two slots, with both yields | 70, 117, 60 | 516 |
 | Slots follow the delay, with both yields | 52, 72, 135 | 885 |
 
-Fixed slots alone are far worse, so the controller stays. Yielding seems to win most of that back, but the fourth row says otherwise, and no rule came near 50 ms. It deserves a run in which the load keeps up.
+Fixed slots alone are far worse, so the controller stays. Yielding seems to win most of that back, but the fourth row says otherwise, and no rule came near 50 ms.
+
+The yield was then added to the controller, and timed through real swaps with the load on time: half of the fleet on 10 cores of a machine that had other work, in turns. Without it the read p99 was 76, 70 and 76 ms, and up to 25 dials timed out. With it they were 68 and 164 ms, and 2,245 and 11,295 dials. So it only lets the crowd in more slowly.
 Two earlier tries, at 300,000 machines and on a shared machine, overloaded the load generator so far that they showed nothing.
 
 ## What stands in the way
+
+The day's last build, 3d7638dd, was held in none of three runs on a machine of the slower kind, and release 6 in one. Their read p99 was 52 to 58 ms against 50 to 63, and no other gate failed. Up to 2,430 and 3,092 dials timed out.
 
 - **The crowd's work does not fit.** With 7 spare cores it needs 4.1 s, before any transfer. No order of work then keeps both reads and dials quick. With the usual 24 cores it would need 2.6 s, but 32 cores cannot play that.
 - **At 500,000 machines the steady traffic alone would take 20 to 24 cores,** by scaling.

@@ -22,6 +22,8 @@ The stalls came about every 10 s, as the workers' collections do. The workers al
 - A visit to a socket that owes a reply reads more, the longer that it has waited (`lab/client/frames.go`). The next run had no read of the first kind among the slowest.
 - The workers collect one after another (`lab/fleet/heap.go`). On a machine that was too busy to judge, alternating runs had longest reads of 330, 318 and 634 ms without that, and 262 and 711 with it.
 
+With both, three runs at 2 GB on a quiet machine had longest reads of 402, 325 and 355 ms, and a bystander 153 at most. Release 6, under the same generator, had 311, 342 and 325.
+
 **Tried.** Two processors for each worker, so that a collection takes only one more. Requests were still sent up to 147 ms late.
 
 **Tests.** `TestAVisitReadsMoreOfInputThatHasWaitedInFrontOfAReply` and `TestWorkersTurnsToCollectAreEvenlyApartWheneverTheyLook` check the rules, and not the times.
