@@ -35,7 +35,7 @@ const (
 
 	// In a swap, the runtime keeps within swapGrowth times the memory that it held before. It would otherwise
 	// take the swap's garbage for a heavy load. But the heap may always grow to leastGrowth times what is live,
-	// beside runtimeOverhead and the connections' room, or it would be collected without a pause.
+	// beside runtimeOverhead and the room of connections made since, or it would be collected without a pause.
 	swapGrowth      = 1.1
 	leastGrowth     = 1.5
 	runtimeOverhead = 32 << 20
@@ -47,17 +47,17 @@ const (
 )
 
 // paceCollector spaces the collections until ctx ends. It does nothing if GOGC is set.
-func paceCollector(ctx context.Context, tlsConnections func() int64, voterAway func() bool) {
+func paceCollector(ctx context.Context, connections *countingTracker, voterAway func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	p := &pacer{last: time.Now(), givenLimit: memory.Limit(), voterAway: voterAway}
+	p := &pacer{last: time.Now(), givenLimit: memory.Limit(), connections: connections, voterAway: voterAway}
 	defer p.set(heapPlan{})
 	small, spare := float64(memory.Budget(smallHeap)), float64(memory.Spare(mostConnectionRoom))
 	advised := !hugePagesOnRequest()
 	for p.awaitCollection(ctx) {
 		heap := p.measure()
-		heap.connections = tlsConnections()
+		heap.connections = connections.open.Load()
 		plan := heap.plan(small, spare)
 		if plan.forFleet() && !advised {
 			p.prepareRoom(int64(2 * spare)) // the connections' room, and about as much for the rest of such a heap
@@ -65,6 +65,7 @@ func paceCollector(ctx context.Context, tlsConnections func() int64, voterAway f
 		}
 		if memory.Swapping() {
 			plan.heldBeforeSwap = p.plan.heldBeforeSwap
+			plan.madeInSwap = connections.made.Load() - p.madeBeforeSwap
 		}
 		p.set(plan)
 	}
@@ -87,6 +88,9 @@ func nextCollection() <-chan struct{} {
 }
 
 type pacer struct {
+	connections    *countingTracker
+	madeBeforeSwap int64 // of those, when the last swap began
+
 	voterAway  func() bool
 	absence    absence
 	givenLimit int64
@@ -110,6 +114,8 @@ type heapPlan struct {
 	forConnections float64
 	// heldBeforeSwap is the runtime's memory when the swap began, or zero if there is none.
 	heldBeforeSwap float64
+	// madeInSwap counts the TLS connections that have been made since.
+	madeInSwap int64
 }
 
 // plan takes the size that any heap may grow to, and the most that connections may add.
@@ -162,7 +168,8 @@ func (p *pacer) awaitCollection(ctx context.Context) bool {
 			}
 		case <-memory.SwapsBegun():
 			plan := p.plan
-			plan.heldBeforeSwap = float64(heldMemory())
+			plan.heldBeforeSwap, plan.madeInSwap = float64(heldMemory()), 0
+			p.madeBeforeSwap = p.connections.made.Load()
 			p.set(plan)
 		case <-collected:
 			return true
@@ -202,7 +209,8 @@ func (p heapPlan) limit(given, held int64) int64 {
 		limit = min(limit, max(leastLimit, planned, held))
 	}
 	if p.heldBeforeSwap > 0 {
-		inSwap := int64(max(swapGrowth*p.heldBeforeSwap, leastGrowth*p.live+runtimeOverhead+p.forConnections))
+		forNewcomers := min(float64(p.madeInSwap)*roomPerConnection, p.forConnections)
+		inSwap := int64(max(swapGrowth*p.heldBeforeSwap, leastGrowth*p.live+runtimeOverhead+forNewcomers))
 		limit = min(limit, max(inSwap, held))
 	}
 	return limit

@@ -8,15 +8,16 @@ import (
 	"github.com/swapline/swapline/internal/rpc"
 )
 
-// A countingTracker counts the clients' open TLS connections, for which the heap gets room.
+// A countingTracker counts the clients' TLS connections, for which the heap gets room.
 type countingTracker struct {
 	rpc.Tracker
-	open atomic.Int64
+	open, made atomic.Int64
 }
 
 // Track implements [rpc.Tracker].
 func (t *countingTracker) Track(conn *tls.Conn, hangUp, retire func()) [][]*x509.Certificate {
 	t.open.Add(1)
+	t.made.Add(1)
 	return t.Tracker.Track(conn, hangUp, retire)
 }
 

@@ -69,7 +69,15 @@ func TestASwapKeepsToTheMemoryThatWasHeld(t *testing.T) {
 		"with more live":      {heapPlan{live: 100 * mb, heldBeforeSwap: 100 * mb}, 182 * mb},
 		"as large as it gets": {heapPlan{live: 40 * mb, room: 200 * mb, heldBeforeSwap: leastLimit}, leastLimit},
 		"as a fleet connects": {
-			heapPlan{live: 200 * mb, room: 700 * mb, forConnections: 500 * mb, heldBeforeSwap: 100 * mb}, 832 * mb,
+			heapPlan{live: 200 * mb, room: 700 * mb, forConnections: 500 * mb, heldBeforeSwap: 100 * mb, madeInSwap: 6000},
+			832 * mb,
+		},
+		"beside a fleet that has not filled its room": {
+			heapPlan{live: 400 * mb, room: 1600 * mb, forConnections: 1200 * mb, heldBeforeSwap: 700 * mb}, 770 * mb,
+		},
+		"as some of that fleet connects again": {
+			heapPlan{live: 400 * mb, room: 1600 * mb, forConnections: 1200 * mb, heldBeforeSwap: 700 * mb, madeInSwap: 2048},
+			824 * mb,
 		},
 	} {
 		if got := c.plan.limit(given, 0); got != c.limit {

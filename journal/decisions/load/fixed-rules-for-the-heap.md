@@ -68,6 +68,7 @@ The run of 102 ms was the first on its machine, whose host kept some processors 
 |---|---|---|
 | Up to 3 GiB of room for any heap with many pointers | 96 KiB for each open TLS connection, up to 1.5 GiB | That is a handshake's garbage. No request can earn it, and nor does a load in plain text |
 | Collections started early by two reserves, hesitated, and were put off in a rush | Go starts them. While a voter is away, a heap of over 2,700 such connections is collected when it has doubled | That frees the room before its clients come |
+| In a swap, a dear heap kept to what it had held, or 2.25 times what was live | Every heap keeps to a tenth over what it held, or 1.5 times what is live and the room of the connections made since | My first rule counted all open connections. A model-run review saw that a quiet fleet's replica could then triple in a swap |
 | A rush tripled the pace, and a transfer waited up to 8 s for it | The same | See above. The full load has no rush, so they cost it nothing |
 | The pace widened from 40% of the processors, and fully at 65% | From 55%, and fully at 70% | The full load keeps 40 to 48% busy. The fleets keep 58 to 72% busy without the pace, and get all of it near their limits |
 
