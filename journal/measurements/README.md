@@ -5,6 +5,7 @@ Runs of whole builds. Each figure is for the build and the machine that its entr
 | Entry | About | Status |
 |---|---|---|
 | [where-the-time-goes](where-the-time-goes.md) | Each fleet at 250,000 machines beside its limits: computing, sending, the disk and waiting | current |
+| [after-the-fixed-rules](after-the-fixed-rules.md) | The swap of 8 GB, the crowd of readers and the direct fleet, in turns with release 6 | current |
 | [sixth-release-figures](sixth-release-figures.md) | Every run behind the manual's figures, beside release 5, the first version, ZooKeeper and etcd | current |
 | [fourth-release-figures](fourth-release-figures.md) | Every run of release 4, on a busy host and on quiet ones | current |
 | [toward-250000](toward-250000.md) | The three fleets at full size, build by build, and what still gives way | current |

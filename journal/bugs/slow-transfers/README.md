@@ -17,3 +17,4 @@
 | [blank-replica-issues-no-proofs](blank-replica-issues-no-proofs.md) | A replica that was fetching its first file issued tokens with no proof | fixed |
 | [missing-previous-value-cancels-borrowed-watch](missing-previous-value-cancels-borrowed-watch.md) | A lagging replica dropped its peer's events for lack of one previous value, and a compaction then cancelled the watch | fixed |
 | [voter-never-catches-up-under-full-load](voter-never-catches-up-under-full-load.md) | Under a full load of large writes, a paused voter never catches up | fixed |
+| [swap-of-8-gb-is-slower-than-release-5s](swap-of-8-gb-is-slower-than-release-5s.md) | The swap of 8 GB was slower than release 5's, with twice the memory | open in part |

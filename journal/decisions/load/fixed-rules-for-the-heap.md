@@ -74,7 +74,7 @@ The run of 102 ms was the first on its machine, whose host kept some processors 
 
 [The full load](../../measurements/where-the-time-goes.md#the-swap-of-8-gb-under-the-full-load) then has release 5's memory, and its median read within 0.3 ms. Kubernetes at 225,000 was held, with a read p99 of 14 and 28 ms.
 
-**Cost.** A request takes 5 to 8% more CPU while there are processors to spare: 131 µs against 121 under the full load, 239 against 226 in Kubernetes, and 89 against 84 in the direct fleet.
+**Cost.** In single runs a request took 5 to 8% more CPU while there are processors to spare: 131 µs against 121 under the full load, 239 against 226 in Kubernetes, and 89 against 84 in the direct fleet. [Later runs](../../measurements/after-the-fixed-rules.md) of the full load gave 14%.
 A replica of that fleet still takes 2.8 GB, where release 5 took 1.1. `GOGC=100` gives that back.
 
 **The wide pace stays, with its trials.** I found no fixed rule that does its work.
