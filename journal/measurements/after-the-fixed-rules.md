@@ -57,4 +57,4 @@ The new build has half the memory, and is a little slower in the other three.
 | Memory, GB | 2.7 > 3.2, 2.9 > 2.9, 2.7 > 2.8 | 2.1 > 2.3, 2.1 > 2.2, 2.2 > 2.2 |
 | CPU for a request, µs | 86, 84, 89 | 90, 90, 86 |
 
-c1f5a682 raised that room to 96 KiB just afterwards. Its [one run](../decisions/load/fixed-rules-for-the-heap.md#deleting-too-much) was held, with 46 ms and 2.8 GB.
+c1f5a682 raised that room to 96 KiB just afterwards. Its [one run](../decisions/load/fixed-rules-for-the-heap.md#deleting-too-much) was held, with 46 ms and 2.8 GB. One at half the size, on 10 and 6 cores of a shared machine, missed with 55 ms, though no healthy replica collected during its crowd.
