@@ -56,6 +56,7 @@ All runs were on a busy shared machine, with the files in memory. "Before" is c4
 |---|---|---|
 | Before, four runs | 7.8, 7.9, 8.4, 8.6 | 54,000 to 63,000 |
 | After, twelve runs, some minutes later | 5.2 to 8.7, and 6.4 in the middle | 55,000 to 99,000 |
+| At e86459da, eight runs | 5.6 to 9.2 | |
 
 **An honest user,** with company. Five voters on ten cores, and puts of 300 B. Three runs each, in turns with 725cdb44's parent. No write was refused.
 
@@ -83,11 +84,22 @@ The machine's speed changed by a third between runs. The second row may still be
 | `direct`, 18,000, on 2,000 connections | 3 | None | 251 MB | None | 2.5 s |
 | `proxied`, 6,000, which is barely not held | 4 | None | 306 MB | 650; 2.0 s | 7.5 s |
 
-The longest read was over 500 ms in the two fleets that were not held: 0.7 and 1.3 s. That is the known limit of full processors.
+And at e86459da:
+
+| Fleet | Times the load | Leases lost | Peak memory of a replica | Writes refused; longest wait for that | Back within the limits after |
+|---|---|---|---|---|---|
+| `kubernetes`, 24,000 | 2 | None | 285 MB | None | At once |
+| `kubernetes`, 24,000 | 3 | None | 298 MB | None, and the slowest took 2.9 s | 9.25 s |
+| `direct`, 22,000, on 2,000 connections | 3 | None | 351 MB | 7,249; 1.7 s | At once |
+| `proxied`, 6,000, which is not held | 4 | None | 331 MB | 4,909; 2.1 s | 9.75 s |
+
+The two times of over 9 s miss the benchmark's own gate of 5 s, as the old build's 9.5 s did. They were not traced. A fleet at its limit may miss a p99 in any later second, and that counts as not back.
+In four runs the longest read was over 500 ms, at 0.7 to 1.7 s, and the last `direct` had 6% of its reads refused. That is the known limit of full processors. No fleet was overloaded at full size.
 
 ## What it costs, and what is left
 
 - In an overload, the API servers' writes wait for up to 3 s before they are refused, where the throttle refused them after 1 s.
+- Two floods at once on slow disks are held less tightly than before, since each answers for half of the queue. With syncs of 100 ms, a third user's mean put took 470 ms, against 355 before and 113 alone. Beside one flood it took 320, against 315. Each is one run.
 - A user with a fixed number of writers, all of which are waiting, looks like a flood even if its load is steady behind them. It keeps at least a quarter of its best rate.
 - A flood that follows a load of the same user's, within five minutes, is held only once writes take about 20 ms.
 - The code is no shorter than the gate and the line were. It has one guess in place of five, and no timer that replicas must share.
