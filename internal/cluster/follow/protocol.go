@@ -104,7 +104,7 @@ type answer struct {
 	Crowded bool `json:",omitempty"`
 	// Appointment is how long a replica that waits for a file, or a partial one for room, should wait to ask again.
 	Appointment time.Duration `json:"Turn"`
-	// Beside are the voters, if a voter answers. Below are the answerer's downstreams.
+	// Beside are the voters, if a voter answers. Below are the answerer's downstreams, or in a crowd fewer.
 	Beside, Below []string
 	// Formerly has the URLs of the voters whose places those have taken.
 	Formerly []string `json:",omitempty"`

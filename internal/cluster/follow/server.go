@@ -58,6 +58,7 @@ type Server struct {
 	strained     time.Time
 	appointments appointments
 	guests       guests
+	directions   directions
 
 	framer framer
 	// others is what this replica has heard from its own upstream.
@@ -185,6 +186,7 @@ func (s *Server) serve(ctx context.Context, conn *peer.Conn) {
 	req.Unpacks = req.Unpacks && conn.MayCompress()
 	d, reply := s.consider(conn.Remote, req)
 	s.considerGuest(conn.Remote.Member, req, &reply)
+	s.direct(req, &reply)
 	if d != nil {
 		defer s.drop(d)
 	}

@@ -2,6 +2,14 @@ package follow
 
 import "time"
 
+// For directions.go.
+const (
+	// directionGap lies between two searches at one downstream, which so take under a tenth of a small one's core.
+	directionGap = 50 * time.Millisecond
+	// directionsAhead is how far a burst of searches may run ahead of that, before they are rationed.
+	directionsAhead = 5 * time.Second
+)
+
 // For follower.go.
 const (
 	// ReviewInterval is how often a read replica reviews its health: at each beat.

@@ -39,3 +39,4 @@
 | [replicas-on-one-link-outbid-each-other](replicas-on-one-link-outbid-each-other.md) | Replicas that shared a link outbid each other, and reads failed | fixed |
 | [least-window-overfills-a-slow-link](least-window-overfills-a-slow-link.md) | The least window overfilled a very slow link, and leases were lost | fixed |
 | [waiting-replicas-take-the-voters-time](waiting-replicas-take-the-voters-time.md) | A crowd of read replicas without a feed took all the time of the voters | fixed |
+| [searches-overload-the-top-of-the-tree](searches-overload-the-top-of-the-tree.md) | Searches overloaded the small replicas at the top of the tree | fixed |
