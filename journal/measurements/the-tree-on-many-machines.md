@@ -1,6 +1,6 @@
 # The tree of read replicas on 100 and 500 machines
 
-**Status:** current, for the builds that it names.
+**Status:** current, for the builds that it names. [The cold start was run again](the-cold-start-again.md) after its fixes.
 
 Each figure is one run. **No answer was wrong. But on 500 machines a cold start of 2,964 read replicas stalled twice, and the tree could not carry 1,976 partial ones.** With 988 whole and 494 partial ones, it came through a swap and the loss of a zone.
 1,000 machines were asked for and refused: 500 was the most to be had.
@@ -66,7 +66,7 @@ So the second question had ten on each, and 1,128 read replicas in all. Three vo
 | Before 57ab983d | 950 to 1,210 | 0.64 s | 3.1; 5.8; 20 s | 1.2; 2.8; 16 s |
 | With it | At most 1,004 | 0.88 s | 5.0; 8.9; 32 s | 1.0; 1.9; 4.5 s |
 
-**That shows no gain.** The crowd was just at the cap, and the old build did not collapse. I kept the change since 1,000 handshakes a second cost a voter about 0.8 of a core, and nothing else bounds them. With under 400 replicas, no appointment is further off than the longest pause between searches already was.
+**That shows no gain.** The crowd was just at the cap, and the old build did not collapse. I kept the change since 1,000 handshakes a second cost a voter about 0.8 of a core, and nothing else bounds them. With under 400 replicas, no appointment is further off than the longest pause between searches already was. It was [later taken out](../decisions/topologies/a-crowd-of-read-replicas.md#questions).
 A first try of the old build is void: its command came late, and the freeze lasted 1 s.
 
 ## The questions for 1,000 machines

@@ -54,5 +54,5 @@
 | [replaced-voter-beside-a-standby-loses-its-disk](replaced-voter-beside-a-standby-loses-its-disk.md) | Beside a standby, a replaced voter erased the last copy of writes | fixed |
 | [old-primary-ignores-the-standbys-heirs](old-primary-ignores-the-standbys-heirs.md) | An old primary served on once the promoted region's voters had been replaced | fixed |
 | [clock-chooses-between-forced-regions](clock-chooses-between-forced-regions.md) | A clock chose between two regions that were both promoted by force | fixed |
-| [late-read-index-ends-a-partial-feed](late-read-index-ends-a-partial-feed.md) | A partial replica took its new upstream for one of another history | fixed |
+| [late-read-index-ends-a-partial-feed](late-read-index-ends-a-partial-feed.md) | A partial replica took its new upstream for one of another history | open in part |
 | [release-6-steps-down-by-the-clock](release-6-steps-down-by-the-clock.md) | Of two forced regions, one on release 6 still stepped down by the clock | fixed |

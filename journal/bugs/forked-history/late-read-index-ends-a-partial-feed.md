@@ -1,6 +1,6 @@
 # A partial replica took its new upstream for one of another history
 
-**Status:** fixed.
+**Status:** open in part.
 
 **Found by** a model-run [cold start on 100 machines](../../measurements/the-tree-on-many-machines.md). 15 of 376 partial replicas left their upstream just after their file, and attached again within 0.1 s. No answer was wrong.
 
@@ -11,3 +11,5 @@
 **Test.** `TestAStandInsLateReadIndexDoesNotEndTheNextFeed`.
 
 **Cost.** One more round trip for the reads that are under way at that moment.
+
+**What remains.** In [later cold starts](../../measurements/the-cold-start-again.md) the old build did it once among 800 partial replicas, too seldom to show the fix's effect. With the fix it happened once among about 6,300 in six runs, and that log was not kept. So there is a second cause, or this was not the cause. I could not reproduce it, and no test shows it.
