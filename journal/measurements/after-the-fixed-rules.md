@@ -41,6 +41,8 @@ Memory is near release 5's. **The catch-up and the median read still miss its 4.
 
 The new build has half the memory, and is a little slower in the other three.
 
+Five more runs of 4e7a6dd7 alone, on another quiet machine with seeds 92301 to 92305, all passed. Their longest reads took 202, 262, 277, 339 and 309 ms, and the bystander's 114, 81, 83, 97 and 111.
+
 ## The direct fleet with its whole crowd
 
 `--scene direct --machines 250000 --workers 12 --load-cpus 0-11 --server-cpus 12-31`. No run was void.
@@ -58,3 +60,27 @@ The new build has half the memory, and is a little slower in the other three.
 | CPU for a request, µs | 86, 84, 89 | 90, 90, 86 |
 
 c1f5a682 raised that room to 96 KiB just afterwards. Its [one run](../decisions/load/fixed-rules-for-the-heap.md#deleting-too-much) was held, with 46 ms and 2.8 GB. One at half the size, on 10 and 6 cores of a shared machine, missed with 55 ms, though no healthy replica collected during its crowd.
+
+## The proxied fleet and Kubernetes
+
+These ran later on another such machine, with 5172d65f, seeds 92201 to 92203 and the standard cores. All twelve runs were held, with no wrong answer. The host kept the first pair waiting for 30 and 37 core-seconds, and the others for 2 to 5.
+
+| `--scene proxied --machines 250000` | Release 6 | New |
+|---|---|---|
+| Read p99 | 21.0 > 30.7, 18.4 > 30.2, 17.4 > 29.7 | 18.4 > 33.8, 18.4 > 32.8, 17.9 > 27.6 |
+| Write p99 | 44.0 > 52.2, 88.1 > 46.1, 30.2 > 52.2 | 32.3 > 49.2, 52.2 > 49.2, 31.7 > 47.1 |
+| Watch delay p99 from the return on | 590, 590, 590 | 606, 606, 590 |
+| Catch-up, s | 6.84, 5.72, 6.82 | 6.77, 6.33, 6.66 |
+| Memory, MB | 1,100 > 1,100, 1,400 > 1,100, 1,200 > 1,100 | 669 > 763, 671 > 754, 675 > 762 |
+| CPU for a request, µs | 143, 138, 136 | 155, 152, 151 |
+
+| `--scene kubernetes --machines 160000` | Release 6 | New |
+|---|---|---|
+| Read p99 | 10.5 > 16.9, 14.6 > 13.8, 13.8 > 13.6 | 11.5 > 14.3, 9.73 > 16.9, 16.4 > 13.1 |
+| Write p99 | 60.4 > 79.9, 96.3 > 39.9, 77.8 > 33.8 | 60.4 > 36.9, 28.7 > 79.9, 172 > 32.8 |
+| Watch delay p99 from the return on | 156, 393, 385 | 418, 184, 385 |
+| Catch-up, s | 14.0, 4.65, 4.62 | 5.11, 9.59, 5.22 |
+| Memory, MB | 440 > 730, 445 > 532, 438 > 482 | 409 > 627, 440 > 652, 437 > 646 |
+| CPU for a request, µs | 254, 255, 254 | 299, 301, 292 |
+
+**A request takes a tenth more CPU in the proxied fleet, and a sixth more in Kubernetes.** The later start of the wide pace is the likely cause, since these servers are about half busy. It was not timed alone here, nor at a size that fills the cores.

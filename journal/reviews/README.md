@@ -56,3 +56,4 @@ Model-made reviews of the design, the code, the tests and the manual. The `leads
 | [what-release-6-gave-up](what-release-6-gave-up.md) | The promises that became narrower since release 5, and the tests that became weaker | current |
 | [uses-of-the-wall-clock](uses-of-the-wall-clock.md) | A model-made list of what the wall clock deletes or picks | current |
 | [breaking-release-6-and-its-fixes](breaking-release-6-and-its-fixes.md) | Ten model-run tests on real processes, the earlier cases, a check of changed tests, and the leads | current |
+| [breaking-the-redesigns](breaking-the-redesigns.md) | A model-run test of the work on memory, overload and the tree, a check of its changed tests, and the leads | current |
